@@ -1,0 +1,24 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.record.Tick;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One relay's view of its region. It serves routing and monitoring; a read takes its point from an exchange.
+ *
+ * @param point a read point that a majority of the relays holds
+ * @param lagMs the upper bound on the lag of {@code point}, or null if none is known
+ * @param replicas by index node, for the nodes that have reported recently
+ * @param unavailableNodes the region's nodes that are down or still recovering
+ */
+public record RegionStatus(
+        String region,
+        String relayNode,
+        Tick point,
+        @Nullable Long lagMs,
+        LinkStatus link,
+        Map<String, List<ReplicaStatus>> replicas,
+        List<String> unavailableNodes) {}

@@ -1,0 +1,25 @@
+package dev.tidemark.channel.uplink;
+
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends requests to the home log's leader from any region. Thread-safe. */
+public interface HomeClient {
+    /**
+     * The status of the {@code ApiException} with which a log node declines a request, unexecuted, because it is not
+     * the leader. The reason is the name of the presumed leader, or empty.
+     */
+    int NOT_LEADER_STATUS = 421;
+
+    /**
+     * Finds the leader and calls it. The request is sent again only if it certainly was not executed, or if {@code
+     * idempotent}. Fails with the leader's {@code ApiException}, or with status 503 or 504 if the outcome is unknown.
+     */
+    <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout);
+
+    /** Sets the relays through which home is reached while no log node is responsive directly, nearest first. */
+    void setRouteToHome(List<String> via);
+}

@@ -1,0 +1,26 @@
+package dev.tidemark.channel.uplink;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relay's view of its place in the relay tree.
+ *
+ * @param parentNode the node that feeds this relay, or null while none does
+ * @param parentRegion the region that feeds this relay's region, or null while none does
+ * @param routeToHome the relays of other regions that the stream passes through, nearest first
+ * @param receivedSeqNo the end of the gapless prefix that the relay has received
+ * @param liveWanBytes received from other regions on the live lane by this process
+ * @param bulkWanBytes received from other regions on the bulk lane by this process
+ * @param gapCount how often this relay's log has restarted past a gap
+ * @param historyMismatch whether the parent's history conflicts with this relay's
+ */
+public record LinkStatus(
+        @Nullable String parentNode,
+        @Nullable String parentRegion,
+        List<String> routeToHome,
+        long receivedSeqNo,
+        long liveWanBytes,
+        long bulkWanBytes,
+        long gapCount,
+        boolean historyMismatch) {}

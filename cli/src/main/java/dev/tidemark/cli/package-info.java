@@ -1,0 +1,2 @@
+/** Wires roles into a process; the commands. */
+package dev.tidemark.cli;

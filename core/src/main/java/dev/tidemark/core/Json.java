@@ -1,0 +1,31 @@
+package dev.tidemark.core;
+
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.dataformat.cbor.CBORFactory;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/** The shared Jackson mappers. Thread-safe. */
+public final class Json {
+    private static final StreamReadConstraints UNLIMITED_STRINGS =
+            StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build();
+
+    /** For JSON that clients send and receive. Rejects duplicate keys, as OpenSearch does. */
+    public static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(UNLIMITED_STRINGS)
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .build())
+            .build();
+
+    /** For records on the wire and on disk. Serializes record components only, never derived getters. */
+    public static final CBORMapper BINARY_MAPPER = CBORMapper.builder(CBORFactory.builder()
+                    .streamReadConstraints(UNLIMITED_STRINGS)
+                    .build())
+            .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
+            .build();
+
+    private Json() {}
+}

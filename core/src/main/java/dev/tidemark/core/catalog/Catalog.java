@@ -1,0 +1,32 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The whole control-plane state, as of the catalog record at {@code seqNo}. Immutable; only home derives a new one.
+ *
+ * @param settings the cluster settings that an operator changed at run time
+ */
+public record Catalog(long seqNo, History history, Topology topology, List<IndexMetadata> indexes, Settings settings) {
+    /** Returns the catalog before the first record. */
+    public static Catalog createEmpty(Topology topology) {
+        return new Catalog(0, History.EMPTY, topology, List.of(), Settings.DEFAULTS);
+    }
+
+    public Optional<IndexMetadata> findIndex(String name) {
+        return indexes.stream().filter(index -> index.name().equals(name)).findFirst();
+    }
+
+    public Optional<IndexMetadata> findIndex(long id) {
+        return indexes.stream().filter(index -> index.id() == id).findFirst();
+    }
+
+    /** Returns the index, or throws the API's 404. */
+    public IndexMetadata getIndex(String name) {
+        return findIndex(name).orElseThrow(() -> ApiException.indexNotFound(name));
+    }
+}

@@ -1,0 +1,27 @@
+package dev.tidemark.core.catalog;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One layout of an index, and where its shards are.
+ *
+ * @param beginSeqNo the catalog record that began it. Generation 1 is empty and exact at this position.
+ * @param placement by region, then by shard number: the index nodes that hold a replica
+ */
+public record Generation(
+        int number, long beginSeqNo, Layout layout, Source source, Map<String, List<List<String>>> placement) {
+
+    /** Where the documents that precede {@code beginSeqNo} are read from. */
+    public enum Source {
+        /** The home store. */
+        HOME,
+        /** The region's active generation. */
+        LOCAL
+    }
+
+    public List<String> listReplicaNodes(String region, int shardNumber) {
+        List<List<String>> shards = placement.get(region);
+        return shards == null ? List.of() : shards.get(shardNumber);
+    }
+}

@@ -1,0 +1,20 @@
+package dev.tidemark.core.config;
+
+import java.time.Duration;
+
+/** The settings that more than one module reads. Every other setting is in its module's settings class. */
+public final class CoreSettings {
+    public static final Setting<Duration> STALE_AFTER = Setting.ofDuration("stale_after", "60s");
+    public static final Setting<Duration> FRESHNESS_TIMEOUT = Setting.ofDuration("freshness_timeout", "1s");
+    public static final Setting<Duration> TICK_INTERVAL = Setting.ofDuration("tick_interval", "100ms");
+    public static final Setting<Integer> DEFAULT_SHARD_COUNT = Setting.ofInt("index.number_of_shards", 1, 1);
+    public static final Setting<Integer> DEFAULT_REPLICA_COUNT = Setting.ofInt("index.number_of_replicas", 1, 0);
+    public static final Setting<Long> MAX_DOCUMENT_BYTES = Setting.ofBytes("limits.max_document_bytes", "1mb");
+    public static final Setting<Long> MAX_REQUEST_BYTES = Setting.ofBytes("limits.max_request_bytes", "100mb");
+    public static final Setting<Integer> MAX_ID_BYTES = Setting.ofInt("limits.max_id_bytes", 512, 1);
+    public static final Setting<Integer> MAX_RESULT_WINDOW = Setting.ofInt("limits.max_result_window", 10_000, 1);
+    public static final Setting<Integer> MAX_CLAUSE_COUNT = Setting.ofInt("limits.max_clause_count", 1_024, 1);
+    public static final Setting<Integer> MAX_NESTING_DEPTH = Setting.ofInt("limits.max_nesting_depth", 50, 1);
+
+    private CoreSettings() {}
+}

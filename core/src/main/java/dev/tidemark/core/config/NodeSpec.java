@@ -1,0 +1,28 @@
+package dev.tidemark.core.config;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One node of the cluster.
+ *
+ * @param port the port of the transport between nodes
+ * @param raftPort the Raft port of a log node, otherwise 0
+ * @param httpPort the HTTP port of a gateway, otherwise 0
+ * @param proxyPorts for each region whose nodes connect through a WAN emulator on {@code host}, the port that they
+ *     use instead of {@code port}
+ */
+public record NodeSpec(
+        String name,
+        String region,
+        List<Role> roles,
+        String host,
+        int port,
+        int raftPort,
+        int httpPort,
+        Map<String, Integer> proxyPorts) {
+
+    public boolean hasRole(Role role) {
+        return roles.contains(role);
+    }
+}

@@ -1,0 +1,2 @@
+/** Records, catalog, mappings and cluster configuration. */
+package dev.tidemark.core;

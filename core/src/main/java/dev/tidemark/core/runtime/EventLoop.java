@@ -1,0 +1,23 @@
+package dev.tidemark.core.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * A serial executor with a monotonic clock. Protocol classes keep their state on one event loop and own no threads,
+ * so that a simulation can substitute the loop. All methods are thread-safe.
+ */
+public interface EventLoop extends Executor {
+    /** A scheduled task. */
+    interface Timer {
+        void cancel();
+    }
+
+    /** Returns monotonic time, comparable only within one process. */
+    long getNanoTime();
+
+    Timer schedule(Duration delay, Runnable task);
+
+    /** Runs {@code task} repeatedly, with {@code interval} before the first run and between runs. */
+    Timer schedulePeriodically(Duration interval, Runnable task);
+}

@@ -1,0 +1,63 @@
+package dev.tidemark.core.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * An {@link EventLoop} on one daemon thread. A task's exception goes to the thread's uncaught exception handler. Tasks
+ * submitted after {@link #close} are discarded. The producers bound the queue: the transport limits undelivered
+ * messages, and subscriptions have credits.
+ */
+public final class ThreadEventLoop implements EventLoop, AutoCloseable {
+    private final ScheduledThreadPoolExecutor executor;
+
+    public ThreadEventLoop(String threadName) {
+        executor = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name(threadName).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+        executor.setRemoveOnCancelPolicy(true);
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        executor.execute(reportFailure(task));
+    }
+
+    @Override
+    public long getNanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        Future<?> future = executor.schedule(reportFailure(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
+    }
+
+    @Override
+    public Timer schedulePeriodically(Duration interval, Runnable task) {
+        long nanos = interval.toNanos();
+        Future<?> future = executor.scheduleWithFixedDelay(reportFailure(task), nanos, nanos, TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
+    }
+
+    /** Does not interrupt the running task, because an interrupt closes the file channels that it uses. */
+    @Override
+    public void close() {
+        executor.shutdown();
+    }
+
+    private static Runnable reportFailure(Runnable task) {
+        return () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                Thread thread = Thread.currentThread();
+                thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+            }
+        };
+    }
+}

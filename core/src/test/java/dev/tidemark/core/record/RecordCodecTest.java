@@ -1,0 +1,83 @@
+package dev.tidemark.core.record;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class RecordCodecTest {
+    @Provide
+    Arbitrary<List<LogRecord>> generateRecords() {
+        Arbitrary<Long> numbers = Arbitraries.longs().greaterOrEqual(0);
+        Arbitrary<String> ids = Arbitraries.strings().ofMaxLength(20);
+        Arbitrary<byte[]> sources = Arbitraries.bytes().array(byte[].class);
+        return Arbitraries.<LogRecord>oneOf(
+                        Combinators.combine(numbers, numbers, ids, numbers, sources)
+                                .as(DocumentRecord.Put::new),
+                        Combinators.combine(numbers, numbers, ids, numbers).as(DocumentRecord.Delete::new),
+                        Combinators.combine(numbers, numbers, numbers).as(Tick::new))
+                .list()
+                .ofMaxSize(20);
+    }
+
+    @Property(tries = 200)
+    void decodesWhatItEncoded(@ForAll("generateRecords") List<LogRecord> records, @ForAll boolean compressed) {
+        assertThat(RecordCodec.decodeRecords(RecordCodec.encodeRecords(records, compressed)))
+                .usingRecursiveComparison()
+                .isEqualTo(records);
+    }
+
+    @Property
+    void assignsEachIdToTheShardWhoseRangeContainsIt(
+            @ForAll String id, @ForAll @IntRange(min = 1, max = 1024) int shardCount) {
+        long hash = HashRange.hashId(id);
+        HashRange range = HashRange.ofShard(HashRange.findShard(hash, shardCount), shardCount);
+        assertThat(range.contains(hash)).isTrue();
+        assertThat(HashRange.findShard(range.start(), shardCount))
+                .isEqualTo(HashRange.findShard(range.end() - 1, shardCount));
+    }
+
+    @Test
+    void carriesTheWholeCatalog() {
+        NodeSpec node = new NodeSpec("eu-1", "eu", List.of(Role.INDEX), "localhost", 1, 0, 0, Map.of("us", 2));
+        Generation generation = new Generation(
+                1,
+                5,
+                new Layout(1, 0, true, "{}", "{}"),
+                Generation.Source.HOME,
+                Map.of("eu", List.of(List.of("eu-1"))));
+        Catalog catalog = new Catalog(
+                5,
+                new History(List.of(new History.Epoch(-9, 1))),
+                new Topology("eu", List.of(node)),
+                List.of(new IndexMetadata(5, "listings", List.of(generation), Map.of("eu", 1), null)),
+                Settings.DEFAULTS);
+        List<LogRecord> records = List.of(new CatalogRecord(catalog), new Tick(6, 2, 5));
+
+        Batch batch = Batch.encodeRecords(records);
+
+        assertThat(batch.hasCatalog()).isTrue();
+        assertThat(batch.decodeRecords()).isEqualTo(records);
+        assertThat(new String(Json.BINARY_MAPPER.writeValueAsBytes(catalog), StandardCharsets.ISO_8859_1))
+                .doesNotContain("targetGeneration");
+    }
+}

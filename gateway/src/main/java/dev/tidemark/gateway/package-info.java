@@ -1,0 +1,2 @@
+/** HTTP API, scatter and gather. */
+package dev.tidemark.gateway;

@@ -1,0 +1,14 @@
+package dev.tidemark.gateway.read;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.record.Tick;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The position at which a read was answered, and its freshness when the answer was complete.
+ *
+ * @param catalog the catalog at {@code tick}
+ * @param lagMs null if no bound is known
+ */
+public record ReadPoint(
+        String region, Tick tick, Catalog catalog, @Nullable Long lagMs, boolean stale) {}

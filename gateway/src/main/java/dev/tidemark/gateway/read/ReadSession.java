@@ -1,0 +1,33 @@
+package dev.tidemark.gateway.read;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.transport.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One attempt of a read, at one read point. Thread-safe. */
+public interface ReadSession {
+    /** The response of {@code node} for {@code shards}. */
+    record NodeResponse<R>(String node, List<ShardId> shards, R response) {}
+
+    /** Returns the tick at which every shard must answer. */
+    long getWatermark();
+
+    Catalog getCatalog();
+
+    Generation getActiveGeneration(IndexMetadata index);
+
+    /**
+     * Chooses a replica of each of {@code shards}, sends one request per node, and fails over or hedges to other
+     * replicas. Each shard is in exactly one of the responses.
+     */
+    <R> CompletableFuture<List<NodeResponse<R>>> scatter(
+            List<ShardId> shards, Function<List<ShardId>, Request<R>> requestFactory);
+
+    /** Sends a follow-up request to a node that has answered. If it cannot answer, the read is attempted again. */
+    <R> CompletableFuture<R> callNode(String node, Request<R> request);
+}

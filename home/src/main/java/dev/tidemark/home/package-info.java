@@ -1,0 +1,2 @@
+/** Sequencer, Raft and the document store. */
+package dev.tidemark.home;

@@ -1,0 +1,2 @@
+/** Lucene shards: apply, backfill and queries. */
+package dev.tidemark.index;

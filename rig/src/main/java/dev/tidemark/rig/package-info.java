@@ -1,0 +1,2 @@
+/** Local cluster, WAN emulator, workload and history checker. */
+package dev.tidemark.rig;

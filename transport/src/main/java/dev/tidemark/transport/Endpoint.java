@@ -1,0 +1,38 @@
+package dev.tidemark.transport;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+
+/**
+ * The network as one role of one node uses it. Thread-safe and non-blocking. Delivery is best effort and unordered:
+ * a message is dropped when its connection is down or a bounded queue is full. A node may address itself.
+ */
+public interface Endpoint {
+    Address getAddress();
+
+    void send(Address destination, Lane lane, Message message);
+
+    /**
+     * Sends {@code request}; the response returns on the same lane and route. The future completes on an I/O thread.
+     * It fails with the handler's {@code ApiException} (status 500 for any other exception), or with {@link
+     * CallException} after {@code timeout} or as soon as the connection to the first hop is lost.
+     */
+    <R> CompletableFuture<R> call(Address destination, Lane lane, Request<R> request, Duration timeout);
+
+    /** Registers the one handler for {@code type}. It receives the sender's address and runs on {@code executor}. */
+    <M extends Message> void onMessage(Class<M> type, Executor executor, BiConsumer<Address, M> handler);
+
+    /** Registers the one handler for {@code type}. It receives the sender's address and runs on {@code executor}. */
+    <R, Q extends Request<R>> void onRequest(
+            Class<Q> type, Executor executor, BiFunction<Address, Q, CompletableFuture<R>> handler);
+
+    /**
+     * Returns whether {@code node} has recently answered a heartbeat on a direct connection. It turns false for a
+     * dead, paused or partitioned node within about 150 ms inside a region and 500 ms between regions. The first call
+     * starts the heartbeats. The result is a routing hint that no safety property may depend on.
+     */
+    boolean isResponsive(String node);
+}

@@ -1,0 +1,29 @@
+package dev.tidemark.transport;
+
+import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.runtime.EventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.random.RandomGenerator;
+
+/**
+ * The environment of one role: real in a node process, simulated in a test.
+ *
+ * @param loop the role's event loop
+ * @param random for use on {@code loop} only
+ */
+public record RoleContext(
+        NodeSpec node,
+        Membership membership,
+        Settings settings,
+        Endpoint endpoint,
+        EventLoop loop,
+        RandomGenerator random,
+        MeterRegistry metrics) {
+
+    public Topology getTopology() {
+        return membership.getTopology();
+    }
+}

@@ -1,0 +1,2 @@
+/** Framed messages between nodes, and TLS. */
+package dev.tidemark.transport;

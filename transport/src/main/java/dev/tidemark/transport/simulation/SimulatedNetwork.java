@@ -1,0 +1,212 @@
+package dev.tidemark.transport.simulation;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
+import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.CallException;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Message;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Connects simulated processes, with delay, reordering, duplication, loss and partitions. Not thread-safe. */
+public final class SimulatedNetwork {
+    private static final long LOCAL_DELAY_NANOS = Duration.ofMillis(1).toNanos() / 4;
+    private static final long WAN_DELAY_NANOS = Duration.ofMillis(60).toNanos();
+    private static final long MAX_REORDER_DELAY_NANOS = Duration.ofMillis(30).toNanos();
+
+    /** The ratios of messages that are delayed, delivered twice and lost. A request is never delivered twice. */
+    public record MessageFaults(double reorderRatio, double duplicateRatio, double dropRatio) {
+        public static final MessageFaults NONE = new MessageFaults(0, 0, 0);
+    }
+
+    private final Simulation simulation;
+    private final Topology topology;
+    private final Map<String, String> regionsByNode = new HashMap<>();
+    private final Map<String, Simulation.ProcessLoop> loops = new HashMap<>();
+    private final Map<Address, SimulatedEndpoint> endpoints = new HashMap<>();
+    private MessageFaults faults = MessageFaults.NONE;
+    private BiPredicate<String, String> blocked = (_, _) -> false;
+
+    public SimulatedNetwork(Simulation simulation, Topology topology) {
+        this.simulation = simulation;
+        this.topology = topology;
+        topology.nodes().forEach(node -> regionsByNode.put(node.name(), node.region()));
+    }
+
+    /** Starts {@code role} on {@code node}: in the node's process, or in a new one if that was killed. */
+    public RoleContext startRole(String node, Role role, Settings settings) {
+        Simulation.ProcessLoop loop = loops.compute(
+                node, (_, current) -> current == null || current.isKilled() ? simulation.createLoop() : current);
+        SimulatedEndpoint endpoint = new SimulatedEndpoint(new Address(node, role), loop);
+        endpoints.put(endpoint.address, endpoint);
+        return new RoleContext(
+                topology.getNode(node),
+                new Membership(topology),
+                settings,
+                endpoint,
+                loop,
+                new SplittableRandom(simulation.getRandom().nextLong()),
+                new CompositeMeterRegistry());
+    }
+
+    /** Returns the process of {@code node}, to pause, resume or kill it. */
+    public Simulation.ProcessLoop getProcess(String node) {
+        return loops.computeIfAbsent(node, _ -> simulation.createLoop());
+    }
+
+    public void setMessageFaults(MessageFaults faults) {
+        this.faults = faults;
+    }
+
+    /** Silently drops the messages from one node to another for which {@code blocked} holds. */
+    public void setPartition(BiPredicate<String, String> blocked) {
+        this.blocked = blocked;
+    }
+
+    /** Runs {@code arrival} after the route's delay, unless a hop loses the message. */
+    private void transmit(String source, Address destination, Runnable arrival) {
+        List<String> hops = new ArrayList<>(destination.via());
+        hops.add(destination.node());
+        long delayNanos = 0;
+        String previous = source;
+        for (String hop : hops) {
+            boolean forwarderDown =
+                    !hop.equals(destination.node()) && !getProcess(hop).isRunning();
+            if (forwarderDown || blocked.test(previous, hop) || drawEvent(faults.dropRatio())) {
+                return;
+            }
+            boolean sameRegion = regionsByNode.getOrDefault(previous, "").equals(regionsByNode.get(hop));
+            delayNanos += sameRegion ? LOCAL_DELAY_NANOS : WAN_DELAY_NANOS;
+            if (drawEvent(faults.reorderRatio())) {
+                delayNanos += simulation.getRandom().nextLong(MAX_REORDER_DELAY_NANOS);
+            }
+            previous = hop;
+        }
+        simulation.schedule(delayNanos, arrival);
+    }
+
+    private boolean drawEvent(double ratio) {
+        return ratio > 0 && simulation.getRandom().nextDouble() < ratio;
+    }
+
+    /** A received message or request; {@code responder} takes the handler's future. */
+    private record Delivery(Address sender, Object payload, Consumer<CompletableFuture<?>> responder) {}
+
+    private final class SimulatedEndpoint implements Endpoint {
+        private final Address address;
+        private final Simulation.ProcessLoop loop;
+        private final Map<Class<?>, Consumer<Delivery>> handlers = new HashMap<>();
+
+        SimulatedEndpoint(Address address, Simulation.ProcessLoop loop) {
+            this.address = address;
+            this.loop = loop;
+        }
+
+        @Override
+        public Address getAddress() {
+            return address;
+        }
+
+        @Override
+        public void send(Address destination, Lane lane, Message message) {
+            deliver(destination, message, _ -> {});
+            if (drawEvent(faults.duplicateRatio())) {
+                deliver(destination, message, _ -> {});
+            }
+        }
+
+        @Override
+        public <R> CompletableFuture<R> call(Address destination, Lane lane, Request<R> request, Duration timeout) {
+            CompletableFuture<R> result = new CompletableFuture<>();
+            String firstHop = destination.via().isEmpty()
+                    ? destination.node()
+                    : destination.via().getFirst();
+            if (getProcess(firstHop).isKilled()) {
+                loop.execute(() -> result.completeExceptionally(new CallException(firstHop + " is down", false)));
+                return result;
+            }
+            loop.schedule(timeout, () -> result.completeExceptionally(new CallException("timeout", true)));
+            deliver(
+                    destination,
+                    request,
+                    future -> future.whenComplete((response, failure) -> {
+                        Runnable completion = failure == null
+                                ? () -> result.complete(
+                                        request.getResponseType().cast(response))
+                                : () -> result.completeExceptionally(requireApiException(failure));
+                        transmit(destination.node(), getReplyAddress(destination), () -> loop.execute(completion));
+                    }));
+            return result;
+        }
+
+        @Override
+        public <M extends Message> void onMessage(Class<M> type, Executor executor, BiConsumer<Address, M> handler) {
+            handlers.put(
+                    type,
+                    delivery ->
+                            executor.execute(() -> handler.accept(delivery.sender(), type.cast(delivery.payload()))));
+        }
+
+        @Override
+        public <R, Q extends Request<R>> void onRequest(
+                Class<Q> type, Executor executor, BiFunction<Address, Q, CompletableFuture<R>> handler) {
+            handlers.put(
+                    type,
+                    delivery -> delivery.responder()
+                            .accept(CompletableFuture.supplyAsync(
+                                            () -> handler.apply(delivery.sender(), type.cast(delivery.payload())),
+                                            executor)
+                                    .thenCompose(Function.identity())));
+        }
+
+        @Override
+        public boolean isResponsive(String node) {
+            return getProcess(node).isRunning()
+                    && !blocked.test(address.node(), node)
+                    && !blocked.test(node, address.node());
+        }
+
+        private void deliver(Address destination, Object payload, Consumer<CompletableFuture<?>> responder) {
+            transmit(address.node(), destination, () -> {
+                SimulatedEndpoint receiver = endpoints.get(new Address(destination.node(), destination.role()));
+                Consumer<Delivery> handler = receiver == null ? null : receiver.handlers.get(payload.getClass());
+                if (receiver != null && handler != null) {
+                    receiver.loop.execute(
+                            () -> handler.accept(new Delivery(getReplyAddress(destination), payload, responder)));
+                }
+            });
+        }
+
+        private Address getReplyAddress(Address destination) {
+            return new Address(address.node(), address.role(), destination.via().reversed());
+        }
+
+        /** A handler's failure of any other type is a bug, which ends the simulation. */
+        private static ApiException requireApiException(Throwable failure) {
+            if (Futures.unwrapFailure(failure) instanceof ApiException apiException) {
+                return apiException;
+            }
+            throw new AssertionError("a request handler failed", failure);
+        }
+    }
+}
