@@ -1,0 +1,54 @@
+package dev.tidemark.home.consensus;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The Raft log of the home region's log nodes. Thread-safe; only {@link #close} blocks. Futures complete on the log's
+ * threads, so their callbacks must not block.
+ *
+ * <p>Appends are fenced by term. The entries appended for one term enter the log in call order, in that term or not at
+ * all, and the committed ones are always a prefix of them. When leadership ends, {@link
+ * ReplicatedStateMachine#onLeadershipLost} is called and every incomplete future fails with {@link
+ * LeadershipLostException}. A later leader may still commit a prefix of those entries, which are then applied like any
+ * others. An append fails for no other reason, and every later append for its term fails too.
+ */
+public interface ReplicatedLog extends AutoCloseable {
+    /** The largest payload of an entry. */
+    int MAX_PAYLOAD_BYTES = 16 << 20;
+
+    /**
+     * Appends {@code payload}, which the caller must not modify afterwards. The future completes with the entry's
+     * index once a majority has synced the entry and this node has applied it. The caller bounds the incomplete
+     * appends to 64 MiB and 4,096 entries; beyond twice that, the node gives up its leadership.
+     *
+     * @param term from {@link ReplicatedStateMachine#onLeadershipGained}
+     */
+    CompletableFuture<Long> append(long term, byte[] payload);
+
+    /**
+     * Commits an empty entry. When the future completes, this node has applied every entry that any leader committed
+     * before the call, and every entry appended for {@code term} before the call.
+     */
+    default CompletableFuture<Long> commitBarrier(long term) {
+        return append(term, new byte[0]);
+    }
+
+    /** Returns the name of the node that is presumed to lead. It is a routing hint. */
+    Optional<String> findLeader();
+
+    /** Returns whether this node is a voting member that has applied everything committed before its start. */
+    boolean isRecovered();
+
+    /**
+     * Stops using this node's log and state, durably, and rejoins the group as a new member. The state is cleared only
+     * once a leader is known to exist. For a corrupt state.
+     *
+     * @param reason names the corrupt file
+     */
+    void rejoinAsEmpty(String reason);
+
+    /** Transfers leadership if this node leads, and stops. The state machine receives no call after the return. */
+    @Override
+    void close();
+}

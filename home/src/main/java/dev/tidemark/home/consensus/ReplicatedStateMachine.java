@@ -1,0 +1,52 @@
+package dev.tidemark.home.consensus;
+
+import java.nio.file.Path;
+
+/**
+ * The state that a {@link ReplicatedLog} replicates.
+ *
+ * <p>The log serializes all calls, with a happens-before edge between them, except for the three methods marked
+ * concurrent. An exception from {@link #applyEntry} or a leadership callback goes to the thread's uncaught exception
+ * handler, and no further entry is applied.
+ */
+public interface ReplicatedStateMachine {
+    /**
+     * Applies a committed entry. Indexes are consecutive, from the one after {@link #getDurablePosition} at start or
+     * after an installed checkpoint. {@code payload} is empty for a barrier or a membership entry, which only advances
+     * the position. Blocking slows the log, which is the back pressure.
+     */
+    void applyEntry(LogPosition position, byte[] payload);
+
+    /**
+     * Returns the position through which the state survives a power loss, or {@link LogPosition#NONE}. The log purges
+     * entries up to it, and replays the later ones after a restart. Concurrent and non-blocking.
+     */
+    LogPosition getDurablePosition();
+
+    /** Asks for {@link #getDurablePosition} to advance soon to the last applied entry. Concurrent and non-blocking. */
+    void requestFlush();
+
+    /** This node leads {@code term}, and every entry of an earlier term has been applied. */
+    void onLeadershipGained(long term);
+
+    /** Ends the term of the last {@link #onLeadershipGained}, before any entry of a later term is applied. */
+    void onLeadershipLost();
+
+    /**
+     * Creates {@code directory}, which does not exist, with immutable files (no subdirectories) that hold the state at
+     * or after {@link #getDurablePosition}. It is on the file system of the log, for hard links. Concurrent.
+     */
+    void createCheckpoint(Path directory);
+
+    /**
+     * Replaces the whole state, atomically and durably, with the synced copy of another node's checkpoint in {@code
+     * directory}, which it may move. Afterwards {@link #getDurablePosition} returns the checkpoint's position.
+     */
+    void installCheckpoint(Path directory);
+
+    /**
+     * Durably discards the whole state, so that {@link #getDurablePosition} returns {@link LogPosition#NONE}. Called
+     * before this node joins a running group as a new member.
+     */
+    void clearState();
+}
