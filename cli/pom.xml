@@ -9,6 +9,10 @@
   <artifactId>tidemark-cli</artifactId>
   <description>Wires roles into a process; the commands</description>
 
+  <properties>
+    <it.fork.count>0.125C</it.fork.count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
@@ -23,7 +27,30 @@
   </dependencies>
 
   <build>
+    <finalName>tidemark-cli</finalName>
     <plugins>
+      <!-- Runs the *IT classes, which start clusters of real processes. Each fork has about eight cores. -->
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.6.1</version>
+        <configuration>
+          <argLine>${test.jvm.options}</argLine>
+          <forkCount>${it.fork.count}</forkCount>
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <environmentVariables>
+            <TIDEMARK_SKIP_BUILD>1</TIDEMARK_SKIP_BUILD>
+          </environmentVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-enforcer-plugin</artifactId>
         <configuration>
