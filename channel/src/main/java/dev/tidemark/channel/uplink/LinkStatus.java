@@ -23,4 +23,10 @@ public record LinkStatus(
         long liveWanBytes,
         long bulkWanBytes,
         long gapCount,
-        boolean historyMismatch) {}
+        boolean historyMismatch) {
+
+    public LinkStatus withHistoryMismatch() {
+        return new LinkStatus(
+                parentNode, parentRegion, routeToHome, receivedSeqNo, liveWanBytes, bulkWanBytes, gapCount, true);
+    }
+}

@@ -1,0 +1,126 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.channel.readpoint.ReplicaStatus.State;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.Tick;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.LongFunction;
+
+/**
+ * Chooses the next read point from the replicas' reports, once. The choice affects only availability and lag: a read
+ * is exact at any tick, because a replica answers only from a reader at that tick.
+ */
+final class CandidateSelector {
+    /** What one shard says of one tick. */
+    private enum Vote {
+        HOLDS,
+        BLOCKS,
+        ABSTAINS
+    }
+
+    private final String region;
+    private final ReplicaTable table;
+    private final LongFunction<Optional<Catalog>> catalogs;
+    private final Tick point;
+    private final Map<ShardId, List<ReplicaStatus>> liveReplicas = new HashMap<>();
+
+    CandidateSelector(String region, ReplicaTable table, LongFunction<Optional<Catalog>> catalogs, Tick point) {
+        this.region = region;
+        this.table = table;
+        this.catalogs = catalogs;
+        this.point = point;
+        table.getLiveReplicasByNode().values().stream()
+                .flatMap(List::stream)
+                .forEach(replica -> liveReplicas
+                        .computeIfAbsent(replica.shard(), _ -> new ArrayList<>())
+                        .add(replica));
+    }
+
+    /** Returns the newest tick after the point, and at or before {@code syncedTick}, that no shard blocks. */
+    Optional<Tick> selectCandidate(Tick syncedTick) {
+        NavigableSet<Tick> ticks = new TreeSet<>(Comparator.comparingLong(Tick::seqNo));
+        ticks.add(syncedTick);
+        liveReplicas.values().forEach(replicas -> replicas.forEach(replica -> ticks.addAll(replica.heldTicks())));
+        return ticks.headSet(syncedTick, true).descendingSet().stream()
+                .takeWhile(tick -> tick.seqNo() > point.seqNo())
+                .filter(tick -> catalogs.apply(tick.catalogSeqNo())
+                        .filter(catalog -> canServe(tick, catalog))
+                        .isPresent())
+                .findFirst();
+    }
+
+    private boolean canServe(Tick tick, Catalog catalog) {
+        Optional<Catalog> pointCatalog = catalogs.apply(point.catalogSeqNo());
+        boolean held = catalog.indexes().isEmpty();
+        for (IndexMetadata index : catalog.indexes()) {
+            Generation generation = index.getActiveGeneration(region);
+            Optional<IndexMetadata> servedIndex = pointCatalog.flatMap(served -> served.findIndex(index.id()));
+            int servedGeneration = servedIndex
+                    .map(served -> served.getActiveGeneration(region).number())
+                    .orElse(1);
+            for (ShardId shard : index.listShards(generation)) {
+                Vote vote = collectVote(shard, tick);
+                boolean required = generation.number() != servedGeneration
+                        || (index.id() > point.seqNo() && isStarting(shard, generation));
+                // I8: the point never passes a cutover to a generation that lacks a shard.
+                if (vote == Vote.BLOCKS || (required && vote == Vote.ABSTAINS)) {
+                    return false;
+                }
+                held |= vote == Vote.HOLDS;
+            }
+        }
+        return held;
+    }
+
+    private boolean isStarting(ShardId shard, Generation generation) {
+        List<ReplicaStatus> replicas = liveReplicas.getOrDefault(shard, List.of());
+        long failedCount = replicas.stream()
+                .filter(replica -> replica.state() == State.FAILED)
+                .count();
+        return generation.listReplicaNodes(region, shard.shardNumber()).stream()
+                        .filter(table::isLive)
+                        .count()
+                > failedCount;
+    }
+
+    private Vote collectVote(ShardId shard, Tick tick) {
+        List<ReplicaStatus> usable = liveReplicas.getOrDefault(shard, List.of()).stream()
+                .filter(replica -> replica.state() != State.FAILED)
+                .toList();
+        List<ReplicaStatus> counted = usable.stream()
+                .filter(replica -> replica.state() == State.FOLLOWING || holdsPointOrNewer(replica))
+                .toList();
+        if (counted.isEmpty()) {
+            return Vote.ABSTAINS;
+        }
+        List<ReplicaStatus> holders = counted.stream()
+                .filter(replica -> replica.heldTicks().contains(tick))
+                .toList();
+        long expectedSeqNo = table.getExpectedSeqNo(shard);
+        // A replica that is behind, or that has only just joined at a later tick, does not hold the point back.
+        boolean awaitsReplica = counted.stream()
+                .anyMatch(replica -> !holders.contains(replica)
+                        && !replica.heldTicks().isEmpty()
+                        && replica.getNewestHeldSeqNo() >= expectedSeqNo
+                        && replica.heldTicks().getFirst().seqNo() < tick.seqNo());
+        // The old point keeps serving until the result of a catch-up can survive the loss of one node.
+        boolean endsCatchUp = holders.stream().allMatch(replica -> replica.exactFromSeqNo() > point.seqNo())
+                && counted.stream().anyMatch(replica -> replica.state() == State.BACKFILLING);
+        int requiredHolderCount = endsCatchUp ? Math.min(2, usable.size()) : 1;
+        return awaitsReplica || holders.size() < requiredHolderCount ? Vote.BLOCKS : Vote.HOLDS;
+    }
+
+    private boolean holdsPointOrNewer(ReplicaStatus replica) {
+        return !replica.heldTicks().isEmpty() && replica.getNewestHeldSeqNo() >= point.seqNo();
+    }
+}

@@ -1,0 +1,150 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.channel.readpoint.RegisterProtocol.Exchange;
+import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and raises the region's max-register. One exchange is in progress at a time, and the next one serves everyone
+ * who asked meanwhile. Thread-safe.
+ */
+public final class ExchangeClient {
+    private static final Duration CALL_TIMEOUT = Duration.ofMillis(500);
+
+    private final RoleContext context;
+    private ObservedPoint lastPoint = new ObservedPoint(Tick.ZERO, null);
+    private Tick nextCandidate = Tick.ZERO;
+    private @Nullable CompletableFuture<ObservedPoint> nextResult;
+    private boolean exchanging;
+
+    public ExchangeClient(RoleContext context) {
+        this.context = context;
+    }
+
+    /**
+     * Returns the result of an exchange that begins after this call: a point no older than any that was returned, in
+     * this region, before this call. Fails with status 503 if no majority answers.
+     */
+    public CompletableFuture<ObservedPoint> exchange(Tick candidate) {
+        CompletableFuture<ObservedPoint> result;
+        synchronized (this) {
+            nextCandidate = Tick.selectNewer(nextCandidate, candidate);
+            if (nextResult == null) {
+                nextResult = new CompletableFuture<>();
+            }
+            result = nextResult;
+        }
+        startNextExchange();
+        return result;
+    }
+
+    /** Returns the newest point that this client has observed. A read must not use it without an exchange. */
+    public synchronized ObservedPoint getLastPoint() {
+        return lastPoint;
+    }
+
+    private void startNextExchange() {
+        CompletableFuture<ObservedPoint> result;
+        Tick candidate;
+        synchronized (this) {
+            if (exchanging || nextResult == null) {
+                return;
+            }
+            exchanging = true;
+            result = nextResult;
+            candidate = Tick.selectNewer(nextCandidate, lastPoint.tick());
+            nextResult = null;
+            nextCandidate = Tick.ZERO;
+        }
+        new Attempt(result).startRound(candidate, false);
+    }
+
+    /** One exchange: a first round, and a write-back round if the first replies differ. */
+    private final class Attempt {
+        private final CompletableFuture<ObservedPoint> result;
+        private final long startNanoTime = context.loop().getNanoTime();
+        private final AtomicInteger outstandingCallCount = new AtomicInteger();
+        private final AtomicBoolean writeBackStarted = new AtomicBoolean();
+        private final AtomicBoolean finished = new AtomicBoolean();
+
+        Attempt(CompletableFuture<ObservedPoint> result) {
+            this.result = result;
+        }
+
+        void startRound(Tick candidate, boolean writeBack) {
+            List<String> relays =
+                    context.getTopology().listVotingRelays(context.node().region());
+            List<RegisterValue> replies = new ArrayList<>();
+            outstandingCallCount.addAndGet(relays.size());
+            for (String relay : relays) {
+                context.endpoint()
+                        .call(new Address(relay, Role.RELAY), Lane.CONTROL, new Exchange(candidate), CALL_TIMEOUT)
+                        .whenComplete((reply, failure) -> {
+                            if (failure == null) {
+                                List<RegisterValue> earlierReplies;
+                                synchronized (replies) {
+                                    earlierReplies = List.copyOf(replies);
+                                    replies.add(reply);
+                                }
+                                earlierReplies.forEach(
+                                        earlier -> evaluateMajority(earlier, reply, candidate, writeBack));
+                            }
+                            if (outstandingCallCount.decrementAndGet() == 0) {
+                                finish(null);
+                            }
+                        });
+            }
+        }
+
+        private void evaluateMajority(RegisterValue first, RegisterValue second, Tick candidate, boolean writeBack) {
+            // A relay that has restarted since its reply may have lost the value that it confirmed.
+            if (first.isFencedBy(second) || second.isFencedBy(first) || finished.get()) {
+                return;
+            }
+            if (writeBack || first.tick().equals(second.tick())) {
+                Tick point = writeBack ? candidate : first.tick();
+                finish(observePoint(point, first).merge(observePoint(point, second)));
+            } else if (writeBackStarted.compareAndSet(false, true)) {
+                startRound(Tick.selectNewer(first.tick(), second.tick()), true);
+            }
+        }
+
+        /** The reply was made after {@code startNanoTime}, so measuring its lag from there overstates the lag. */
+        private ObservedPoint observePoint(Tick point, RegisterValue reply) {
+            Long lagNanos = reply.lagNanos();
+            return new ObservedPoint(
+                    point, lagNanos != null && reply.tick().equals(point) ? startNanoTime - lagNanos : null);
+        }
+
+        private void finish(@Nullable ObservedPoint observed) {
+            if (!finished.compareAndSet(false, true)) {
+                return;
+            }
+            ObservedPoint point;
+            synchronized (ExchangeClient.this) {
+                lastPoint = observed == null ? lastPoint : lastPoint.merge(observed);
+                point = lastPoint;
+                exchanging = false;
+            }
+            startNextExchange();
+            if (observed == null) {
+                result.completeExceptionally(ApiException.unavailable(
+                        "fewer than two relays of region [" + context.node().region() + "] hold the read point"));
+            } else {
+                result.complete(point);
+            }
+        }
+    }
+}

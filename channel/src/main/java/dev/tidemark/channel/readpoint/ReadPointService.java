@@ -1,0 +1,245 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.channel.readpoint.RegionProtocol.CatalogRequest;
+import dev.tidemark.channel.readpoint.RegionProtocol.RegionPosition;
+import dev.tidemark.channel.readpoint.RegionProtocol.RegionStatusRequest;
+import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
+import dev.tidemark.channel.uplink.CommitPosition;
+import dev.tidemark.channel.uplink.CommitProbe;
+import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.channel.uplink.RegionReport;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The read point's part of a relay: it holds one register, proposes candidates from the replicas' reports, bounds the
+ * lag, and reports the region to home. On a leaf relay it does nothing. Confined to the loop.
+ */
+public final class ReadPointService implements RelayObserver {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadPointService.class);
+    private static final Duration EXCHANGE_INTERVAL = Duration.ofMillis(50);
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
+    private static final Duration HOME_TIMEOUT = Duration.ofSeconds(3);
+
+    private final RoleContext context;
+    private final EventLoop loop;
+    private final String region;
+    private final HomeClient home;
+    private final Supplier<LinkStatus> linkStatus;
+    private final FreshnessTracker freshness;
+    private final MaxRegister register;
+    private final RegisterStore store;
+    private final ReplicaTable replicas;
+    private final ReadinessMonitor readiness;
+    private final ExchangeClient exchangeClient;
+    private final CatalogCache peerCatalogs;
+    private History history = History.EMPTY;
+    private Tick proposedTick = Tick.ZERO;
+    private boolean homeReachable;
+    private boolean historyMismatch;
+
+    private ReadPointService(
+            RoleContext context, Disk disk, Executor diskExecutor, HomeClient home, Supplier<LinkStatus> linkStatus) {
+        this.context = context;
+        this.loop = context.loop();
+        this.region = context.node().region();
+        this.home = home;
+        this.linkStatus = linkStatus;
+        freshness = new FreshnessTracker(loop);
+        register = new MaxRegister(context, disk, diskExecutor, freshness);
+        store = register.getStore();
+        replicas = new ReplicaTable(loop);
+        readiness = new ReadinessMonitor(context);
+        exchangeClient = new ExchangeClient(context);
+        peerCatalogs = new CatalogCache(context);
+    }
+
+    /** Reads {@code disk} and starts the timers. {@code linkStatus} is called on the loop, never before this returns. */
+    public static ReadPointService start(
+            RoleContext context, Disk disk, Executor diskExecutor, HomeClient home, Supplier<LinkStatus> linkStatus) {
+        ReadPointService service = new ReadPointService(context, disk, diskExecutor, home, linkStatus);
+        context.endpoint()
+                .onRequest(
+                        ReadinessProbe.class,
+                        context.loop(),
+                        (_, _) -> CompletableFuture.completedFuture(
+                                new ReadinessProbe.Readiness(!service.isVoting() || service.register.isRecovered())));
+        if (service.isVoting()) {
+            service.startVoting();
+        }
+        return service;
+    }
+
+    @Override
+    public void onCatalog(Catalog catalog) {
+        history = catalog.history();
+        if (isVoting()) {
+            store.addCatalog(catalog);
+        }
+    }
+
+    @Override
+    public void onSyncedTick(Tick tick) {
+        register.advanceSyncedTick(tick);
+        proposeCandidate();
+    }
+
+    @Override
+    public long getReplayFloorSeqNo() {
+        return isVoting() ? store.getPendingState().replayFloorSeqNo() : Long.MAX_VALUE;
+    }
+
+    private boolean isVoting() {
+        return context.getTopology()
+                .listVotingRelays(region)
+                .contains(context.node().name());
+    }
+
+    private void startVoting() {
+        register.start();
+        onRequestWhenRecovered(RegionStatusRequest.class, (_, _) -> getRegionStatus());
+        onRequestWhenRecovered(ReplicaReport.class, (node, report) -> {
+            replicas.addReport(node, report);
+            proposeCandidate();
+            return new RegionPosition(getPublishedTick(), register.getSyncedTick());
+        });
+        context.endpoint()
+                .onRequest(
+                        CatalogRequest.class,
+                        loop,
+                        (_, request) -> CompletableFuture.completedFuture(store.findCatalog(request.seqNo())
+                                .orElseThrow(
+                                        () -> ApiException.unavailable("no catalog at seq_no " + request.seqNo()))));
+        loop.schedulePeriodically(EXCHANGE_INTERVAL, () -> {
+            // Allows a candidate to be proposed again, since its exchange may have failed.
+            proposedTick = Tick.ZERO;
+            proposeCandidate();
+        });
+        loop.schedulePeriodically(PROBE_INTERVAL, this::probeHome);
+        loop.schedulePeriodically(REPORT_INTERVAL, this::reportRegion);
+        Gauge.builder(
+                        "tidemark.region.watermark",
+                        () -> exchangeClient.getLastPoint().tick().seqNo())
+                .description("The seq_no of the region's read point")
+                .register(context.metrics());
+        Gauge.builder("tidemark.region.lag", () -> {
+                    Long lagMs = exchangeClient.getLastPoint().findLagMs(loop.getNanoTime());
+                    return lagMs == null ? Double.POSITIVE_INFINITY : lagMs / 1_000.0;
+                })
+                .baseUnit("seconds")
+                .description("The upper bound on the region's lag; infinite if none is known")
+                .register(context.metrics());
+    }
+
+    /** A relay that is still recovering could name an old catalog, and an index node would delete newer replicas. */
+    private <R, Q extends Request<R>> void onRequestWhenRecovered(Class<Q> type, BiFunction<String, Q, R> handler) {
+        context.endpoint().onRequest(type, loop, (sender, request) -> {
+            if (!register.isRecovered()) {
+                throw ApiException.unavailable("relay [" + context.node().name() + "] is recovering");
+            }
+            return CompletableFuture.completedFuture(handler.apply(sender.node(), request));
+        });
+    }
+
+    private Tick getPublishedTick() {
+        return store.getPendingState().publishedTick();
+    }
+
+    private void proposeCandidate() {
+        if (!register.isRecovered()) {
+            return;
+        }
+        Tick point = getPublishedTick();
+        new CandidateSelector(region, replicas, store::findCatalog, point)
+                .selectCandidate(register.getSyncedTick())
+                .filter(candidate -> candidate.seqNo() > proposedTick.seqNo())
+                .ifPresent(candidate -> {
+                    proposedTick = candidate;
+                    runExchange(candidate);
+                });
+    }
+
+    private void runExchange(Tick candidate) {
+        exchangeClient.exchange(candidate).thenAccept(observed -> loop.execute(() -> publishPoint(observed.tick())));
+    }
+
+    private void publishPoint(Tick point) {
+        // I5: while home is unreachable, the log is the only way back to the point for a replica that restarts.
+        long floorSeqNo = homeReachable
+                ? replicas.getReplayFloorSeqNo(context.getTopology().listNodes(region, Role.INDEX))
+                : 0;
+        store.raiseHints(point, Math.min(floorSeqNo, point.seqNo()));
+        freshness.discardSamplesBefore(point);
+        if (point.catalogSeqNo() > 0 && store.findCatalog(point.catalogSeqNo()).isEmpty()) {
+            peerCatalogs
+                    .fetchCatalog(point.catalogSeqNo())
+                    .thenAccept(catalog -> loop.execute(() -> store.addCatalog(catalog)));
+        }
+    }
+
+    private void probeHome() {
+        long probeNanoTime = loop.getNanoTime();
+        home.callLeader(Lane.CONTROL, new CommitProbe(), true, HOME_TIMEOUT)
+                .whenComplete((position, failure) -> loop.execute(() -> {
+                    if (failure == null) {
+                        acceptCommitPosition(probeNanoTime, position);
+                    } else {
+                        homeReachable = false;
+                    }
+                }));
+        runExchange(Tick.ZERO);
+    }
+
+    private void acceptCommitPosition(long probeNanoTime, CommitPosition position) {
+        boolean mismatch =
+                history.conflictsWith(register.getSyncedTick().seqNo(), position.history(), position.seqNo());
+        if (mismatch && !historyMismatch) {
+            LOG.error("the history of home differs from that of region [{}]; the region serves its old state", region);
+        }
+        historyMismatch = mismatch;
+        homeReachable = !mismatch;
+        if (!mismatch) {
+            freshness.addSample(probeNanoTime, position.seqNo());
+            register.offerFloor(position.seqNo());
+        }
+    }
+
+    private void reportRegion() {
+        replicas.discardExpiredEntries();
+        readiness.probeNodes();
+        if (register.isRecovered()) {
+            home.callLeader(Lane.CONTROL, new RegionReport(getRegionStatus()), false, HOME_TIMEOUT);
+        }
+    }
+
+    private RegionStatus getRegionStatus() {
+        ObservedPoint observed = exchangeClient.getLastPoint();
+        LinkStatus link = linkStatus.get();
+        return new RegionStatus(
+                region,
+                context.node().name(),
+                Tick.selectNewer(getPublishedTick(), observed.tick()),
+                observed.findLagMs(loop.getNanoTime()),
+                historyMismatch ? link.withHistoryMismatch() : link,
+                replicas.getLiveReplicasByNode(),
+                readiness.listUnavailableNodes(replicas::isLive));
+    }
+}

@@ -1,0 +1,60 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Finds the nodes of a region that are down or still recovering. Confined to the loop. */
+final class ReadinessMonitor {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final List<Role> RECOVERING_ROLES = List.of(Role.LOG, Role.RELAY);
+
+    private final RoleContext context;
+    private final Set<Address> recoveredRoles = new HashSet<>();
+
+    ReadinessMonitor(RoleContext context) {
+        this.context = context;
+    }
+
+    void probeNodes() {
+        streamRegionNodes()
+                .flatMap(ReadinessMonitor::streamRecoveringRoles)
+                .forEach(address -> context.endpoint()
+                        .call(address, Lane.CONTROL, new ReadinessProbe(), PROBE_TIMEOUT)
+                        .whenCompleteAsync(
+                                (readiness, failure) -> {
+                                    if (failure == null && readiness.recovered()) {
+                                        recoveredRoles.add(address);
+                                    } else {
+                                        recoveredRoles.remove(address);
+                                    }
+                                },
+                                context.loop()));
+    }
+
+    List<String> listUnavailableNodes(Predicate<String> hasReportedReplicas) {
+        return streamRegionNodes()
+                .filter(node -> !context.endpoint().isResponsive(node.name())
+                        || (node.hasRole(Role.INDEX) && !hasReportedReplicas.test(node.name()))
+                        || !streamRecoveringRoles(node).allMatch(recoveredRoles::contains))
+                .map(NodeSpec::name)
+                .toList();
+    }
+
+    private Stream<NodeSpec> streamRegionNodes() {
+        return context.getTopology().nodes().stream()
+                .filter(node -> node.region().equals(context.node().region()));
+    }
+
+    private static Stream<Address> streamRecoveringRoles(NodeSpec node) {
+        return RECOVERING_ROLES.stream().filter(node::hasRole).map(role -> new Address(node.name(), role));
+    }
+}

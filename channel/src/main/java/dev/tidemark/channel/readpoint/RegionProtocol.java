@@ -1,0 +1,40 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.Request;
+import java.util.List;
+
+/** The requests that index nodes and gateways send to a voting relay. A recovering relay answers with status 503. */
+final class RegionProtocol {
+    private RegionProtocol() {}
+
+    /**
+     * All replicas of the sending index node.
+     *
+     * @param processId random; with {@code sequence} it identifies a report that a newer one has overtaken
+     */
+    record ReplicaReport(long processId, long sequence, List<ReplicaStatus> replicas)
+            implements Request<RegionPosition> {
+        @Override
+        public Class<RegionPosition> getResponseType() {
+            return RegionPosition.class;
+        }
+    }
+
+    record RegionPosition(Tick point, Tick latestTick) {}
+
+    record RegionStatusRequest() implements Request<RegionStatus> {
+        @Override
+        public Class<RegionStatus> getResponseType() {
+            return RegionStatus.class;
+        }
+    }
+
+    record CatalogRequest(long seqNo) implements Request<Catalog> {
+        @Override
+        public Class<Catalog> getResponseType() {
+            return Catalog.class;
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.channel.readpoint.RegionProtocol.RegionStatusRequest;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Polls one voting relay for the region's status, and moves to the next relay when it fails. Thread-safe. */
+public final class RegionStatusPoller {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MAX_AGE = Duration.ofSeconds(1);
+
+    private record PolledStatus(long nanoTime, RegionStatus status) {}
+
+    private final RoleContext context;
+    private final Consumer<RegionStatus> listener;
+    private volatile @Nullable PolledStatus latest;
+    private int relayIndex;
+
+    private RegionStatusPoller(RoleContext context, Consumer<RegionStatus> listener) {
+        this.context = context;
+        this.listener = listener;
+        relayIndex = context.node().name().hashCode();
+    }
+
+    /** Starts polling; {@code listener} runs on the loop. */
+    public static RegionStatusPoller start(RoleContext context, Consumer<RegionStatus> listener) {
+        RegionStatusPoller poller = new RegionStatusPoller(context, listener);
+        context.loop().schedulePeriodically(POLL_INTERVAL, poller::pollRelay);
+        return poller;
+    }
+
+    /** Returns the latest status, unless it is older than one second. */
+    public Optional<RegionStatus> findStatus() {
+        return Optional.ofNullable(latest)
+                .filter(polled -> context.loop().getNanoTime() - polled.nanoTime() < MAX_AGE.toNanos())
+                .map(PolledStatus::status);
+    }
+
+    private void pollRelay() {
+        List<String> relays =
+                context.getTopology().listVotingRelays(context.node().region());
+        if (!context.endpoint().isResponsive(relays.get(Math.floorMod(relayIndex, relays.size())))) {
+            relayIndex++;
+        }
+        int polledIndex = relayIndex;
+        long pollNanoTime = context.loop().getNanoTime();
+        Address relay = new Address(relays.get(Math.floorMod(polledIndex, relays.size())), Role.RELAY);
+        context.endpoint()
+                .call(relay, Lane.CONTROL, new RegionStatusRequest(), MAX_AGE)
+                .whenComplete((status, failure) -> context.loop().execute(() -> {
+                    PolledStatus previous = latest;
+                    if (failure != null) {
+                        relayIndex = relayIndex == polledIndex ? polledIndex + 1 : relayIndex;
+                    } else if (previous == null || previous.nanoTime() < pollNanoTime) {
+                        latest = new PolledStatus(pollNanoTime, status);
+                        listener.accept(status);
+                    }
+                }));
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.Request;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of the max-register that holds a region's read point. */
+final class RegisterProtocol {
+    private RegisterProtocol() {}
+
+    /** Raises the register to {@code candidate}, and reads it. */
+    record Exchange(Tick candidate) implements Request<RegisterValue> {
+        @Override
+        public Class<RegisterValue> getResponseType() {
+            return RegisterValue.class;
+        }
+    }
+
+    /** Raises the sender's incarnation number to {@code incarnation}, and reads the register, also during recovery. */
+    record RegisterMerge(long incarnation) implements Request<RegisterValue> {
+        @Override
+        public Class<RegisterValue> getResponseType() {
+            return RegisterValue.class;
+        }
+    }
+
+    /**
+     * The durable contents of one relay's register.
+     *
+     * @param incarnations by relay, as this relay knows them
+     * @param lagNanos the upper bound on the lag of {@code tick} when the reply was made, or null if none is known
+     */
+    record RegisterValue(
+            String relay,
+            Tick tick,
+            Map<String, Long> incarnations,
+            @Nullable Long lagNanos) {
+        long getIncarnation(String node) {
+            return incarnations.getOrDefault(node, 0L);
+        }
+
+        /** Returns whether {@code other} shows that this reply's relay has restarted since it replied. */
+        boolean isFencedBy(RegisterValue other) {
+            return other.getIncarnation(relay) > getIncarnation(relay);
+        }
+    }
+}

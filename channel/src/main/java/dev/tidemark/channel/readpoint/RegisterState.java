@@ -1,0 +1,33 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.core.record.Tick;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a relay stores for the read point. Every component only grows.
+ *
+ * @param tick the register's value
+ * @param publishedTick a tick that a majority of the registers is known to have reached
+ */
+record RegisterState(Tick tick, Map<String, Long> incarnations, Tick publishedTick, long replayFloorSeqNo) {
+    static final RegisterState EMPTY = new RegisterState(Tick.ZERO, Map.of(), Tick.ZERO, 0);
+
+    RegisterState raise(Tick otherTick, Map<String, Long> otherIncarnations) {
+        Map<String, Long> merged = new TreeMap<>(incarnations);
+        otherIncarnations.forEach((relay, incarnation) -> merged.merge(relay, incarnation, Math::max));
+        return new RegisterState(Tick.selectNewer(tick, otherTick), merged, publishedTick, replayFloorSeqNo);
+    }
+
+    RegisterState raiseHints(Tick otherPublishedTick, long otherReplayFloorSeqNo) {
+        return new RegisterState(
+                tick,
+                incarnations,
+                Tick.selectNewer(publishedTick, otherPublishedTick),
+                Math.max(replayFloorSeqNo, otherReplayFloorSeqNo));
+    }
+
+    long getIncarnation(String relay) {
+        return incarnations.getOrDefault(relay, 0L);
+    }
+}

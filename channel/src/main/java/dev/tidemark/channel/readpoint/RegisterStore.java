@@ -1,0 +1,165 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.runtime.StateFile;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the register, and the catalogs from the read point's onward, with one write in progress at a time. The
+ * catalogs are kept apart from the channel because the point can be older than the relay's log. Confined to the loop.
+ */
+final class RegisterStore {
+    private static final Logger LOG = LoggerFactory.getLogger(RegisterStore.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final String CATALOG_PREFIX = "catalog-";
+    private static final int MAX_CATALOG_COUNT = 256;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+    private final Disk disk;
+    private final Executor diskExecutor;
+    private final EventLoop loop;
+    private final Runnable durabilityListener;
+    private final StateFile<RegisterState> registerFile;
+    private final NavigableMap<Long, Catalog> catalogs = new TreeMap<>();
+    private RegisterState durableState;
+    private RegisterState pendingState;
+    private boolean catalogsChanged;
+    private boolean dirty;
+    private boolean writing;
+
+    RegisterStore(Disk disk, Executor diskExecutor, EventLoop loop, Runnable durabilityListener) {
+        this.disk = disk;
+        this.diskExecutor = diskExecutor;
+        this.loop = loop;
+        this.durabilityListener = durabilityListener;
+        registerFile = new StateFile<>(disk, "register", FORMAT_VERSION, RegisterState.class);
+        durableState = readUnlessCorrupt(registerFile).orElse(RegisterState.EMPTY);
+        pendingState = durableState;
+        for (String name : listCatalogFiles()) {
+            readUnlessCorrupt(getCatalogFile(name)).ifPresent(catalog -> catalogs.put(catalog.seqNo(), catalog));
+        }
+    }
+
+    RegisterState getDurableState() {
+        return durableState;
+    }
+
+    RegisterState getPendingState() {
+        return pendingState;
+    }
+
+    /** Raises the register; the durability listener runs once the new state is synced. */
+    void raise(Tick tick, Map<String, Long> incarnations) {
+        RegisterState raised = pendingState.raise(tick, incarnations);
+        if (!raised.equals(pendingState)) {
+            pendingState = raised;
+            requestWrite();
+        }
+    }
+
+    /** Raises the components that are safe at any older value. They are stored with the next write. */
+    void raiseHints(Tick publishedTick, long replayFloorSeqNo) {
+        pendingState = pendingState.raiseHints(publishedTick, replayFloorSeqNo);
+    }
+
+    Optional<Catalog> findCatalog(long seqNo) {
+        return Optional.ofNullable(catalogs.get(seqNo));
+    }
+
+    void addCatalog(Catalog catalog) {
+        if (catalog.seqNo() == 0 || catalogs.putIfAbsent(catalog.seqNo(), catalog) != null) {
+            return;
+        }
+        catalogs.headMap(durableState.publishedTick().catalogSeqNo()).clear();
+        if (catalogs.size() > MAX_CATALOG_COUNT) {
+            // The point is stalled. It needs its own catalog and a recent one, and can pass over those between.
+            catalogs.remove(List.copyOf(catalogs.keySet()).get(MAX_CATALOG_COUNT / 2));
+        }
+        catalogsChanged = true;
+        requestWrite();
+    }
+
+    private void requestWrite() {
+        dirty = true;
+        if (writing) {
+            return;
+        }
+        writing = true;
+        dirty = false;
+        RegisterState state = pendingState;
+        List<Catalog> retainedCatalogs = catalogsChanged ? List.copyOf(catalogs.values()) : List.of();
+        catalogsChanged = false;
+        diskExecutor.execute(() -> {
+            try {
+                writeCatalogs(retainedCatalogs);
+                registerFile.writeValue(state);
+                loop.execute(() -> finishWrite(state));
+            } catch (UncheckedIOException e) {
+                LOG.error("cannot store the read point; retrying: {}", e.getMessage());
+                loop.schedule(RETRY_DELAY, () -> {
+                    writing = false;
+                    catalogsChanged = true;
+                    requestWrite();
+                });
+            }
+        });
+    }
+
+    private void finishWrite(RegisterState state) {
+        durableState = state;
+        writing = false;
+        if (dirty) {
+            requestWrite();
+        }
+        durabilityListener.run();
+    }
+
+    private void writeCatalogs(List<Catalog> retainedCatalogs) {
+        if (retainedCatalogs.isEmpty()) {
+            return;
+        }
+        Map<String, Catalog> missing = new TreeMap<>();
+        retainedCatalogs.forEach(catalog ->
+                missing.put(String.format(Locale.ROOT, "%s%019d", CATALOG_PREFIX, catalog.seqNo()), catalog));
+        for (String name : listCatalogFiles()) {
+            if (missing.remove(name) == null) {
+                disk.deleteFile(name);
+            }
+        }
+        missing.forEach((name, catalog) -> getCatalogFile(name).writeValue(catalog));
+    }
+
+    private List<String> listCatalogFiles() {
+        return disk.listFiles().stream()
+                .filter(name -> name.startsWith(CATALOG_PREFIX))
+                .toList();
+    }
+
+    private StateFile<Catalog> getCatalogFile(String name) {
+        return new StateFile<>(disk, name, FORMAT_VERSION, Catalog.class);
+    }
+
+    /** A corrupt file is the same as a lost one, which every start-up recovers from. */
+    private static <T> Optional<T> readUnlessCorrupt(StateFile<T> file) {
+        try {
+            return file.readValue();
+        } catch (StateFile.CorruptFileException e) {
+            LOG.error("{}; recovering it from the other relays", e.getMessage());
+            file.disk().deleteFile(file.name());
+            return Optional.empty();
+        }
+    }
+}

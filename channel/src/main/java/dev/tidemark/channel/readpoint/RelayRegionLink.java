@@ -1,0 +1,135 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.channel.readpoint.RegionProtocol.RegionPosition;
+import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reports an index node's replicas to the voting relays, and turns their replies into views. Thread-safe. */
+public final class RelayRegionLink implements RegionLink {
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+
+    private final RoleContext context;
+    private final Consumer<View> listener;
+    private final CatalogCache catalogs;
+    private final long processId;
+
+    // Guarded by this.
+    private final Map<ShardId, ReplicaStatus> replicas = new LinkedHashMap<>();
+    private boolean reportScheduled;
+
+    // Confined to the loop.
+    private long sequence;
+    private @Nullable RegionPosition position;
+    private @Nullable RegionStatus regionStatus;
+    private @Nullable View deliveredView;
+
+    private RelayRegionLink(RoleContext context, Consumer<View> listener) {
+        this.context = context;
+        this.listener = listener;
+        catalogs = new CatalogCache(context);
+        processId = context.random().nextLong();
+    }
+
+    /**
+     * Starts reporting. {@code listener} runs on the loop whenever the view changes, and about ten times a second while
+     * a relay answers. Its first view already lists the replicas of the other nodes.
+     */
+    public static RelayRegionLink start(RoleContext context, Consumer<View> listener) {
+        RelayRegionLink link = new RelayRegionLink(context, listener);
+        context.loop().schedulePeriodically(HEARTBEAT_INTERVAL, link::sendReport);
+        RegionStatusPoller.start(context, status -> {
+            link.regionStatus = status;
+            link.deliverView();
+        });
+        return link;
+    }
+
+    @Override
+    public synchronized void updateReplica(ReplicaStatus status) {
+        ReplicaStatus previous = replicas.put(status.shard(), status);
+        if (previous == null
+                || previous.state() != status.state()
+                || previous.getNewestHeldSeqNo() != status.getNewestHeldSeqNo()) {
+            scheduleReport();
+        }
+    }
+
+    @Override
+    public synchronized void removeReplica(ShardId shard) {
+        replicas.remove(shard);
+        scheduleReport();
+    }
+
+    private void scheduleReport() {
+        if (!reportScheduled) {
+            reportScheduled = true;
+            context.loop().execute(this::sendReport);
+        }
+    }
+
+    private void sendReport() {
+        ReplicaReport report;
+        synchronized (this) {
+            reportScheduled = false;
+            report = new ReplicaReport(processId, ++sequence, List.copyOf(replicas.values()));
+        }
+        for (String relay :
+                context.getTopology().listVotingRelays(context.node().region())) {
+            context.endpoint()
+                    .call(new Address(relay, Role.RELAY), Lane.CONTROL, report, REPORT_TIMEOUT)
+                    .thenAccept(reply -> context.loop().execute(() -> acceptPosition(reply)));
+        }
+    }
+
+    private void acceptPosition(RegionPosition reply) {
+        RegionPosition previous = position == null ? reply : position;
+        Tick point = Tick.selectNewer(previous.point(), reply.point());
+        Tick latestTick = Tick.selectNewer(point, Tick.selectNewer(previous.latestTick(), reply.latestTick()));
+        position = new RegionPosition(point, latestTick);
+        if (deliveredView == null
+                || !deliveredView.point().equals(point)
+                || !deliveredView.latestTick().equals(latestTick)) {
+            deliverView();
+        }
+    }
+
+    private void deliverView() {
+        if (position == null || regionStatus == null) {
+            return;
+        }
+        CompletableFuture<Catalog> pointCatalog =
+                catalogs.fetchCatalog(position.point().catalogSeqNo());
+        CompletableFuture<Catalog> latestCatalog =
+                catalogs.fetchCatalog(position.latestTick().catalogSeqNo());
+        if (!isFetched(pointCatalog) || !isFetched(latestCatalog)) {
+            CompletableFuture.allOf(pointCatalog, latestCatalog)
+                    .thenRun(() -> context.loop().execute(this::deliverView));
+            return;
+        }
+        deliveredView = new View(
+                position.point(),
+                pointCatalog.join(),
+                latestCatalog.join(),
+                position.latestTick(),
+                regionStatus.replicas());
+        listener.accept(deliveredView);
+    }
+
+    private static boolean isFetched(CompletableFuture<Catalog> catalog) {
+        return catalog.state() == CompletableFuture.State.SUCCESS;
+    }
+}

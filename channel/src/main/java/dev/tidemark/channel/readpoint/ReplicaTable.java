@@ -1,0 +1,113 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The latest report of each index node of a region. Confined to the loop. */
+final class ReplicaTable {
+    /** An index node that has not reported for this long is not live. */
+    static final Duration LIVENESS_TIMEOUT = Duration.ofMillis(700);
+
+    /** A replica that lacks a tick which another replica of its shard has held for this long is behind. */
+    static final Duration MAX_REPLICA_DELAY = Duration.ofMillis(200);
+
+    /** The log is kept this long for a node that has stopped reporting, whatever the retention limit. */
+    private static final Duration REPORT_RETENTION = Duration.ofMinutes(1);
+
+    private record ReceivedReport(long nanoTime, ReplicaReport report) {}
+
+    private final EventLoop loop;
+    private final long startNanoTime;
+    private final Map<String, ReceivedReport> reports = new TreeMap<>();
+
+    /** For each shard, the newest tick that any replica held, by the time at which it was first reported. */
+    private final Map<ShardId, NavigableMap<Long, Long>> leadingSeqNos = new HashMap<>();
+
+    ReplicaTable(EventLoop loop) {
+        this.loop = loop;
+        this.startNanoTime = loop.getNanoTime();
+    }
+
+    void addReport(String node, ReplicaReport report) {
+        ReceivedReport previous = reports.get(node);
+        if (previous != null
+                && previous.report().processId() == report.processId()
+                && previous.report().sequence() > report.sequence()) {
+            return;
+        }
+        long now = loop.getNanoTime();
+        reports.put(node, new ReceivedReport(now, report));
+        for (ReplicaStatus replica : report.replicas()) {
+            NavigableMap<Long, Long> history = leadingSeqNos.computeIfAbsent(replica.shard(), _ -> new TreeMap<>());
+            if (history.isEmpty()
+                    || replica.getNewestHeldSeqNo() > history.lastEntry().getValue()) {
+                history.put(now, replica.getNewestHeldSeqNo());
+            }
+        }
+    }
+
+    void discardExpiredEntries() {
+        reports.values().removeIf(received -> !isYoungerThan(received.nanoTime(), REPORT_RETENTION));
+        leadingSeqNos
+                .keySet()
+                .retainAll(streamReportedReplicas().map(ReplicaStatus::shard).collect(Collectors.toSet()));
+        for (NavigableMap<Long, Long> history : leadingSeqNos.values()) {
+            Long oldestNeeded = history.floorKey(loop.getNanoTime() - MAX_REPLICA_DELAY.toNanos());
+            if (oldestNeeded != null) {
+                history.headMap(oldestNeeded).clear();
+            }
+        }
+    }
+
+    boolean isLive(String node) {
+        ReceivedReport received = reports.get(node);
+        return received != null && isYoungerThan(received.nanoTime(), LIVENESS_TIMEOUT);
+    }
+
+    Map<String, List<ReplicaStatus>> getLiveReplicasByNode() {
+        Map<String, List<ReplicaStatus>> replicas = new TreeMap<>();
+        reports.forEach((node, received) -> {
+            if (isLive(node)) {
+                replicas.put(node, received.report().replicas());
+            }
+        });
+        return replicas;
+    }
+
+    /** Returns the tick that a replica of {@code shard} must have reached, or it is behind. */
+    long getExpectedSeqNo(ShardId shard) {
+        NavigableMap<Long, Long> history = leadingSeqNos.get(shard);
+        Map.Entry<Long, Long> entry =
+                history == null ? null : history.floorEntry(loop.getNanoTime() - MAX_REPLICA_DELAY.toNanos());
+        return entry == null ? 0 : entry.getValue();
+    }
+
+    /** Returns the oldest position that a replica may replay from; 0 until every node has had time to report. */
+    long getReplayFloorSeqNo(List<String> indexNodes) {
+        if (!reports.keySet().containsAll(indexNodes) && isYoungerThan(startNanoTime, REPORT_RETENTION)) {
+            return 0;
+        }
+        return streamReportedReplicas()
+                .filter(replica -> replica.state() != ReplicaStatus.State.FAILED)
+                .mapToLong(ReplicaStatus::replayFloorSeqNo)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private Stream<ReplicaStatus> streamReportedReplicas() {
+        return reports.values().stream().flatMap(received -> received.report().replicas().stream());
+    }
+
+    private boolean isYoungerThan(long nanoTime, Duration age) {
+        return loop.getNanoTime() - nanoTime < age.toNanos();
+    }
+}
