@@ -96,12 +96,15 @@ final class MaxRegister {
                 || Math.max(candidate.seqNo(), store.getPendingState().tick().seqNo()) < floorSeqNo) {
             throw ApiException.unavailable("relay [" + localNode + "] is recovering the read point");
         }
+        // I5: a relay confirms only a tick that it has synced, so the log through a point is on a majority of the
+        // disks.
         return respondWhen(() -> {
             RegisterState durable = store.getDurableState();
             if (durable.tick().seqNo() >= candidate.seqNo()) {
-                return durable.tick().seqNo() >= floorSeqNo && durable.getIncarnation(localNode) >= minimumIncarnation;
+                return durable.tick().seqNo() >= floorSeqNo
+                        && durable.tick().seqNo() <= syncedTick.seqNo()
+                        && durable.getIncarnation(localNode) >= minimumIncarnation;
             }
-            // I5: the log through a published point is on a majority of the disks.
             if (candidate.seqNo() <= syncedTick.seqNo()) {
                 store.raise(candidate, Map.of());
             }

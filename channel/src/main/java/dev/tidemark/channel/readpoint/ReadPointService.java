@@ -12,6 +12,7 @@ import dev.tidemark.channel.uplink.RegionReport;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
@@ -21,6 +22,9 @@ import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -36,7 +40,7 @@ public final class ReadPointService implements RelayObserver {
     private static final Logger LOG = LoggerFactory.getLogger(ReadPointService.class);
     private static final Duration EXCHANGE_INTERVAL = Duration.ofMillis(50);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
-    private static final Duration REPORT_INTERVAL = Duration.ofMillis(250);
+    private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
     private static final Duration HOME_TIMEOUT = Duration.ofSeconds(3);
 
     private final RoleContext context;
@@ -233,11 +237,18 @@ public final class ReadPointService implements RelayObserver {
     private RegionStatus getRegionStatus() {
         ObservedPoint observed = exchangeClient.getLastPoint();
         LinkStatus link = linkStatus.get();
+        Tick point = Tick.selectNewer(getPublishedTick(), observed.tick());
+        Map<String, Integer> generations = new TreeMap<>();
+        for (IndexMetadata index :
+                store.findCatalog(point.catalogSeqNo()).map(Catalog::indexes).orElse(List.of())) {
+            generations.put(index.name(), index.getActiveGeneration(region).number());
+        }
         return new RegionStatus(
                 region,
                 context.node().name(),
-                Tick.selectNewer(getPublishedTick(), observed.tick()),
+                point,
                 observed.findLagMs(loop.getNanoTime()),
+                generations,
                 historyMismatch ? link.withHistoryMismatch() : link,
                 replicas.getLiveReplicasByNode(),
                 readiness.listUnavailableNodes(replicas::isLive));

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param point a read point that a majority of the relays holds
  * @param lagMs the upper bound on the lag of {@code point}, or null if none is known
+ * @param generations by index name: the generation that answers at {@code point}
  * @param replicas by index node, for the nodes that have reported recently
  * @param unavailableNodes the region's nodes that are down or still recovering
  */
@@ -19,6 +20,7 @@ public record RegionStatus(
         String relayNode,
         Tick point,
         @Nullable Long lagMs,
+        Map<String, Integer> generations,
         LinkStatus link,
         Map<String, List<ReplicaStatus>> replicas,
         List<String> unavailableNodes) {}

@@ -1,0 +1,107 @@
+package dev.tidemark.channel.readpoint;
+
+import static dev.tidemark.channel.readpoint.ReplicaStatus.State.BACKFILLING;
+import static dev.tidemark.channel.readpoint.ReplicaStatus.State.FOLLOWING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class CandidateSelectorTest {
+    private static final long POINT = 3;
+    private static final long CUTOVER = 20;
+
+    private final Simulation simulation = new Simulation(0);
+    private final ReplicaTable table = new ReplicaTable(simulation.createLoop());
+
+    @Test
+    void selectsTheNewestTickThatAllCurrentReplicasHold() {
+        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5, 6), createReplica(1, 1, FOLLOWING, 0, 3, 4, 6));
+        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5));
+        assertThat(selectTickNumber(10)).contains(4L);
+        assertThat(selectTickNumber(POINT)).isEmpty();
+    }
+
+    @Test
+    void stopsWaitingForAReplicaThatIsBehind() {
+        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4));
+        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3));
+        assertThat(selectTickNumber(10)).isEmpty();
+        simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
+        assertThat(selectTickNumber(10)).contains(4L);
+    }
+
+    @Test
+    void waitsForALiveShardButNotForADeadOne() {
+        report("index-2", createReplica(1, 1, FOLLOWING, 0, 3));
+        simulation.runFor(ReplicaTable.LIVENESS_TIMEOUT.minusMillis(1));
+        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4));
+        assertThat(selectTickNumber(10)).isEmpty();
+        simulation.runFor(Duration.ofMillis(2));
+        assertThat(selectTickNumber(10)).contains(4L);
+    }
+
+    @Test
+    void passesACutoverOnlyWhenEveryNewShardHoldsTheTick() {
+        ReplicaStatus oldShard = createReplica(1, 0, FOLLOWING, 0, 19, 20);
+        ReplicaStatus newShard = createReplica(2, 0, FOLLOWING, 0, 19, 20);
+        report("index-1", oldShard, newShard);
+        assertThat(selectTickNumber(30)).contains(19L);
+        report("index-1", oldShard, newShard, createReplica(2, 1, FOLLOWING, 0, 20));
+        assertThat(selectTickNumber(30)).contains(CUTOVER);
+    }
+
+    @Test
+    void endsACatchUpOnlyWhenTwoReplicasHaveFinished() {
+        report("index-1", createReplica(1, 0, FOLLOWING, 9, 3, 9, 10));
+        report("index-2", createReplica(1, 0, BACKFILLING, 0, 3));
+        simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
+        assertThat(selectTickNumber(10)).isEmpty();
+        report("index-2", createReplica(1, 0, FOLLOWING, 9, 3, 9, 10));
+        assertThat(selectTickNumber(10)).contains(10L);
+    }
+
+    private Optional<Long> selectTickNumber(long syncedTickNumber) {
+        return new CandidateSelector(
+                        SimulatedRegion.REGION, table, CandidateSelectorTest::findCatalog, createTick(POINT))
+                .selectCandidate(createTick(syncedTickNumber))
+                .map(Tick::number);
+    }
+
+    private void report(String node, ReplicaStatus... replicas) {
+        table.addReport(node, new ReplicaReport(0, 0, List.of(replicas)));
+    }
+
+    private static Optional<Catalog> findCatalog(long seqNo) {
+        return Optional.of(new Catalog(
+                seqNo,
+                History.EMPTY,
+                new Topology("us", List.of()),
+                List.of(SimulatedRegion.createIndex(seqNo == 1 ? 1 : 2, 2)),
+                Settings.DEFAULTS));
+    }
+
+    private static Tick createTick(long number) {
+        return new Tick(10 * number, number, number < CUTOVER ? 1 : 10 * CUTOVER - 1);
+    }
+
+    private static ReplicaStatus createReplica(
+            int generation, int shardNumber, ReplicaStatus.State state, long exactFromTickNumber, long... tickNumbers) {
+        List<Tick> ticks = LongStream.of(tickNumbers)
+                .mapToObj(CandidateSelectorTest::createTick)
+                .toList();
+        return new ReplicaStatus(
+                new ShardId(1, generation, shardNumber), state, ticks, 0, 0, 10 * exactFromTickNumber, 0, 0, null);
+    }
+}

@@ -1,0 +1,166 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.channel.uplink.CommitPosition;
+import dev.tidemark.channel.uplink.CommitProbe;
+import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.SimulatedDisk;
+import dev.tidemark.transport.simulation.SimulatedNetwork;
+import dev.tidemark.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** One region with the real read-point classes, fed by a scripted home and scripted replicas of one shard. */
+final class SimulatedRegion {
+    static final String REGION = "eu";
+    static final List<String> RELAYS = List.of("relay-1", "relay-2", "relay-3");
+    static final List<String> INDEX_NODES = List.of("index-1", "index-2");
+    static final List<String> GATEWAYS = List.of("gateway-1", "gateway-2");
+    static final ShardId SHARD = new ShardId(1, 1, 0);
+
+    final Simulation simulation;
+    final SimulatedNetwork network;
+    final Catalog catalog;
+
+    /** The time at which each tick, by number, was committed. */
+    final List<Long> commitNanoTimes = new ArrayList<>(List.of(0L, 0L));
+
+    final Set<String> stalledIndexNodes = new HashSet<>();
+    boolean writing = true;
+    boolean connected = true;
+    History homeHistory = new History(List.of(new History.Epoch(7, 1)));
+    private long receivedTickNumber = 1;
+
+    SimulatedRegion(long seed) {
+        List<NodeSpec> nodes = new ArrayList<>();
+        RELAYS.forEach(name -> nodes.add(createNode(name, Role.RELAY)));
+        INDEX_NODES.forEach(name -> nodes.add(createNode(name, Role.INDEX)));
+        GATEWAYS.forEach(name -> nodes.add(createNode(name, Role.GATEWAY)));
+        Topology topology = new Topology("us", nodes);
+        catalog = new Catalog(1, homeHistory, topology, List.of(createIndex(1, 1)), Settings.DEFAULTS);
+        simulation = new Simulation(seed);
+        network = new SimulatedNetwork(simulation, topology);
+        simulation.createLoop().schedulePeriodically(Duration.ofMillis(100), () -> {
+            receivedTickNumber = connected ? getCommittedTick().number() : receivedTickNumber;
+            if (writing) {
+                commitNanoTimes.add(simulation.getNanoTime());
+            }
+        });
+        INDEX_NODES.forEach(this::startIndexNode);
+    }
+
+    static Tick createTick(long number) {
+        return new Tick(10 * number, number, 1);
+    }
+
+    static IndexMetadata createIndex(int generationNumber, int shardCount) {
+        Generation generation = new Generation(
+                generationNumber,
+                1,
+                new Layout(shardCount, 1, false, "{}", "{}"),
+                Generation.Source.HOME,
+                Map.of(
+                        REGION,
+                        IntStream.range(0, shardCount)
+                                .mapToObj(_ -> INDEX_NODES)
+                                .toList()));
+        return new IndexMetadata(1, "listings", List.of(generation), Map.of(REGION, generationNumber), null);
+    }
+
+    Tick getCommittedTick() {
+        return createTick(commitNanoTimes.size() - 1);
+    }
+
+    void startRelay(String name, SimulatedDisk disk) {
+        RoleContext context = network.startRole(name, Role.RELAY, Settings.DEFAULTS);
+        ReadPointService service = ReadPointService.start(
+                context,
+                disk,
+                task -> context.loop()
+                        .schedule(Duration.ofMillis(context.random().nextInt(8)), task),
+                createHomeClient(context),
+                () -> new LinkStatus(null, null, List.of(), 0, 0, 0, 0, false));
+        service.onCatalog(catalog);
+        context.loop()
+                .schedulePeriodically(
+                        Duration.ofMillis(context.random().nextInt(5, 40)),
+                        () -> service.onSyncedTick(createTick(receivedTickNumber)));
+    }
+
+    ExchangeClient startGateway(String name) {
+        return new ExchangeClient(network.startRole(name, Role.GATEWAY, Settings.DEFAULTS));
+    }
+
+    private void startIndexNode(String name) {
+        RoleContext context = network.startRole(name, Role.INDEX, Settings.DEFAULTS);
+        RegionLink link = RelayRegionLink.start(context, _ -> {});
+        context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 60)), () -> {
+            if (!stalledIndexNodes.contains(name)) {
+                List<Tick> ticks = LongStream.rangeClosed(Math.max(1, receivedTickNumber - 3), receivedTickNumber)
+                        .mapToObj(SimulatedRegion::createTick)
+                        .toList();
+                link.updateReplica(new ReplicaStatus(
+                        SHARD,
+                        ReplicaStatus.State.FOLLOWING,
+                        ticks,
+                        ticks.getLast().seqNo(),
+                        0,
+                        0,
+                        0,
+                        0,
+                        null));
+            }
+        });
+    }
+
+    private HomeClient createHomeClient(RoleContext context) {
+        return new HomeClient() {
+            @Override
+            public <R> CompletableFuture<R> callLeader(
+                    Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+                CompletableFuture<R> response = new CompletableFuture<>();
+                if (connected && request instanceof CommitProbe) {
+                    CommitPosition position =
+                            new CommitPosition(getCommittedTick().seqNo(), homeHistory);
+                    context.loop()
+                            .schedule(
+                                    Duration.ofMillis(120),
+                                    () -> response.complete(
+                                            request.getResponseType().cast(position)));
+                } else {
+                    response.completeExceptionally(ApiException.unavailable("home is unreachable"));
+                }
+                return response;
+            }
+
+            @Override
+            public void setRouteToHome(List<String> via) {}
+        };
+    }
+
+    private static NodeSpec createNode(String name, Role role) {
+        return new NodeSpec(name, REGION, List.of(role), "localhost", 0, 0, 0, Map.of());
+    }
+}
