@@ -23,6 +23,14 @@ public record RoleContext(
         RandomGenerator random,
         MeterRegistry metrics) {
 
+    /** Returns whether {@code nodeName} is a known node of this node's region. */
+    public boolean isInRegion(String nodeName) {
+        return getTopology()
+                .findNode(nodeName)
+                .filter(other -> other.region().equals(node.region()))
+                .isPresent();
+    }
+
     public Topology getTopology() {
         return membership.getTopology();
     }

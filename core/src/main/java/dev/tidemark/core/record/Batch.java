@@ -1,6 +1,8 @@
 package dev.tidemark.core.record;
 
+import dev.tidemark.core.catalog.Catalog;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,13 @@ public record Batch(
 
     public List<LogRecord> decodeRecords() {
         return RecordCodec.decodeRecords(payload);
+    }
+
+    /** Returns the catalog of the batch's catalog record, if it has one. */
+    public Optional<Catalog> findCatalog() {
+        return hasCatalog() && decodeRecords().getFirst() instanceof CatalogRecord record
+                ? Optional.of(record.catalog())
+                : Optional.empty();
     }
 
     public boolean hasCatalog() {

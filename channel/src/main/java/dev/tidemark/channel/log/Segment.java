@@ -1,0 +1,238 @@
+package dev.tidemark.channel.log;
+
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.runtime.StateFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One file of consecutive batches. Its index covers only synced bytes, so a failed append changes nothing that a
+ * reader can see. Calls block. Reads are thread-safe; one thread at a time may modify it.
+ */
+final class Segment {
+    static final String FILE_SUFFIX = ".segment";
+    private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
+    private static final int INDEX_FORMAT_VERSION = 1;
+    private static final int INDEX_INTERVAL_BYTES = 64 << 10;
+    private static final int READ_BYTES = 512 << 10;
+    private static final int HEADER_READ_BYTES = 4 << 10;
+
+    /** The batch that follows {@code afterSeqNo} is at {@code offset}. */
+    record IndexEntry(long afterSeqNo, long offset) {}
+
+    /** The extent of the valid bytes, and a sparse index of them whose first entry is the end of the header. */
+    record Index(long lastSeqNo, long sizeBytes, List<IndexEntry> entries) {
+        static Index createEmpty(IndexEntry first) {
+            return new Index(first.afterSeqNo(), first.offset(), List.of(first));
+        }
+
+        Index addBatches(List<Batch> batches) {
+            List<IndexEntry> extended = new ArrayList<>(entries);
+            long seqNo = lastSeqNo;
+            long offset = sizeBytes;
+            for (Batch batch : batches) {
+                if (offset - extended.getLast().offset() >= INDEX_INTERVAL_BYTES) {
+                    extended.add(new IndexEntry(seqNo, offset));
+                }
+                seqNo = batch.lastSeqNo();
+                offset += SegmentCodec.getEntryBytes(batch);
+            }
+            return new Index(seqNo, offset, extended);
+        }
+    }
+
+    private final Disk disk;
+    private final String name;
+    private final Disk.AppendFile file;
+    private final StateFile<Index> indexFile;
+    private final StartPoint start;
+    private final long createdNanos;
+    private volatile Index index;
+    private volatile boolean suspect;
+    private long modifiedNanos;
+    private boolean indexSaved;
+
+    private Segment(Disk disk, String name, Disk.AppendFile file, StartPoint start, int headerBytes, long nowNanos) {
+        this.disk = disk;
+        this.name = name;
+        this.file = file;
+        this.indexFile = new StateFile<>(disk, name + ".index", INDEX_FORMAT_VERSION, Index.class);
+        this.start = start;
+        this.index = Index.createEmpty(new IndexEntry(start.afterSeqNo(), headerBytes));
+        this.createdNanos = nowNanos;
+        this.modifiedNanos = nowNanos;
+    }
+
+    static Segment createFile(Disk disk, StartPoint start, long nowNanos) {
+        String name = String.format(Locale.ROOT, "%020d%s", start.afterSeqNo(), FILE_SUFFIX);
+        byte[] header = SegmentCodec.encodeHeader(start);
+        disk.replaceFile(name, header);
+        return new Segment(disk, name, disk.openFile(name), start, header.length, nowNanos);
+    }
+
+    /** Opens the file with an empty index, or deletes it if its header is corrupt. */
+    static Optional<Segment> openFile(Disk disk, String name, long nowNanos) {
+        Disk.AppendFile file = disk.openFile(name);
+        ByteBuffer block = readBlock(file, 0, file.getSize(), HEADER_READ_BYTES);
+        ByteBuffer header = SegmentCodec.readEntry(block);
+        if (header == null) {
+            LOG.error("corrupt file {}: invalid header; deleting it", disk.describeFile(name));
+            file.close();
+            disk.deleteFile(name + ".index");
+            disk.deleteFile(name);
+            return Optional.empty();
+        }
+        StartPoint start = SegmentCodec.decodeHeader(header, disk.describeFile(name));
+        return Optional.of(new Segment(disk, name, file, start, block.position(), nowNanos));
+    }
+
+    StartPoint getStart() {
+        return start;
+    }
+
+    long getLastSeqNo() {
+        return index.lastSeqNo();
+    }
+
+    long getSizeBytes() {
+        return index.sizeBytes();
+    }
+
+    long getCreatedNanos() {
+        return createdNanos;
+    }
+
+    long getModifiedNanos() {
+        return modifiedNanos;
+    }
+
+    /** Returns whether a read has failed since the last {@link #scanFile}. */
+    boolean isSuspect() {
+        return suspect;
+    }
+
+    /** Loads the saved index, or scans the file if that is missing, corrupt or outdated. */
+    void loadIndex() {
+        try {
+            Optional<Index> saved = indexFile.readValue().filter(value -> value.sizeBytes() == file.getSize());
+            if (saved.isPresent()) {
+                index = saved.get();
+                indexSaved = true;
+                return;
+            }
+        } catch (StateFile.CorruptFileException e) {
+            LOG.warn("{}; rebuilding it", e.getMessage());
+        }
+        scanFile();
+    }
+
+    void saveIndex() {
+        if (!indexSaved) {
+            indexFile.writeValue(index);
+            indexSaved = true;
+        }
+    }
+
+    /** Rebuilds the index, truncates the file at its first invalid entry, and returns the point at its end. */
+    StartPoint scanFile() {
+        Index scanned = Index.createEmpty(index.entries().getFirst());
+        StartPoint end = start;
+        while (scanned.sizeBytes() < file.getSize()) {
+            List<Batch> batches = readValidBatches(scanned.sizeBytes(), file.getSize());
+            if (batches.isEmpty()) {
+                LOG.warn(
+                        "corrupt or torn file {}: invalid entry at offset {}; discarding its records after seqNo {}",
+                        disk.describeFile(name),
+                        scanned.sizeBytes(),
+                        scanned.lastSeqNo());
+                file.truncate(scanned.sizeBytes());
+            }
+            scanned = scanned.addBatches(batches);
+            for (Batch batch : batches) {
+                end = end.advancePast(batch);
+            }
+        }
+        // A killed process leaves bytes that are readable but not yet durable.
+        file.sync();
+        index = scanned;
+        indexSaved = false;
+        suspect = false;
+        return end;
+    }
+
+    /** Appends and syncs {@code batches}. It may be called again after a failure. */
+    void appendBatches(List<Batch> batches, long nowNanos) {
+        file.truncate(index.sizeBytes());
+        file.append(SegmentCodec.encodeBatches(batches));
+        file.sync();
+        index = index.addBatches(batches);
+        indexSaved = false;
+        modifiedNanos = nowNanos;
+    }
+
+    /** Returns the next batches after {@code afterSeqNo}, or none if the segment does not hold them intact. */
+    List<Batch> readBatches(long afterSeqNo) {
+        Index snapshot = index;
+        long offset = snapshot.entries().reversed().stream()
+                .filter(entry -> entry.afterSeqNo() <= afterSeqNo)
+                .findFirst()
+                .orElseThrow()
+                .offset();
+        while (offset < snapshot.sizeBytes()) {
+            List<Batch> batches = readValidBatches(offset, snapshot.sizeBytes());
+            if (batches.isEmpty()) {
+                suspect = true;
+                break;
+            }
+            if (batches.getLast().lastSeqNo() > afterSeqNo) {
+                return batches.stream()
+                        .filter(batch -> batch.lastSeqNo() > afterSeqNo)
+                        .toList();
+            }
+            offset += batches.stream().mapToLong(SegmentCodec::getEntryBytes).sum();
+        }
+        return List.of();
+    }
+
+    void closeFile() {
+        file.close();
+    }
+
+    void deleteFiles() {
+        file.close();
+        disk.deleteFile(indexFile.name());
+        disk.deleteFile(name);
+    }
+
+    private List<Batch> readValidBatches(long offset, long endOffset) {
+        List<Batch> batches = new ArrayList<>();
+        try {
+            ByteBuffer block = readBlock(file, offset, endOffset, READ_BYTES);
+            for (ByteBuffer body = SegmentCodec.readEntry(block); body != null; body = SegmentCodec.readEntry(block)) {
+                batches.add(SegmentCodec.decodeBatch(body));
+            }
+        } catch (UncheckedIOException e) {
+            LOG.warn("cannot read {} at offset {}: {}", disk.describeFile(name), offset, e.getMessage());
+        }
+        return batches;
+    }
+
+    /** Reads {@code length} bytes, or the whole first entry if that is longer, but not past {@code endOffset}. */
+    private static ByteBuffer readBlock(Disk.AppendFile file, long offset, long endOffset, int length) {
+        ByteBuffer block = ByteBuffer.wrap(file.read(offset, (int) Math.min(length, endOffset - offset)));
+        if (block.remaining() >= SegmentCodec.PREFIX_BYTES) {
+            long entryBytes = (long) block.getInt(0) + SegmentCodec.PREFIX_BYTES;
+            if (entryBytes > block.remaining() && entryBytes <= endOffset - offset) {
+                return ByteBuffer.wrap(file.read(offset, Math.toIntExact(entryBytes)));
+            }
+        }
+        return block;
+    }
+}

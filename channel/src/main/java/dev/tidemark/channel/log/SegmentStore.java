@@ -1,0 +1,177 @@
+package dev.tidemark.channel.log;
+
+import dev.tidemark.channel.ChannelSettings;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.runtime.Disk;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segment files of one log. They are disjoint, and may have holes between them. Queries are thread-safe and do
+ * not block; {@link #readBatches} blocks; one thread at a time may call the other methods.
+ */
+final class SegmentStore {
+    private static final int SEGMENTS_PER_RETENTION = 8;
+    private static final long MIN_SEGMENT_BYTES = 16 << 10;
+    private static final long MAX_SEGMENT_BYTES = 64 << 20;
+
+    /**
+     * One pending change.
+     *
+     * @param start the point before {@code batch}, for a new segment; null if the batch may only extend a segment
+     * @param batch null to start a new segment
+     */
+    record Write(
+            long afterSeqNo,
+            @Nullable StartPoint start,
+            @Nullable Batch batch) {}
+
+    private final Disk disk;
+    private final long retentionBytes;
+    private final long retentionNanos;
+    private final long segmentBytes;
+    private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+
+    SegmentStore(Disk disk, Settings settings) {
+        this.disk = disk;
+        this.retentionBytes = settings.get(ChannelSettings.RETENTION_BYTES);
+        this.retentionNanos = settings.get(ChannelSettings.RETENTION_TIME).toNanos();
+        this.segmentBytes = Math.clamp(retentionBytes / SEGMENTS_PER_RETENTION, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+    }
+
+    /** Opens the existing files and returns the end of the newest. The age of each counts from {@code nowNanos}. */
+    Optional<StartPoint> recoverSegments(long nowNanos) {
+        for (String name : disk.listFiles()) {
+            if (name.endsWith(Segment.FILE_SUFFIX)) {
+                Segment.openFile(disk, name, nowNanos).ifPresent(this::addSegment);
+            }
+        }
+        if (segments.isEmpty()) {
+            return Optional.empty();
+        }
+        listSealedSegments().forEach(Segment::loadIndex);
+        return Optional.of(segments.lastEntry().getValue().scanFile());
+    }
+
+    /** Applies {@code writes} durably. After a failure, call it again with the same writes first. */
+    void applyWrites(List<Write> writes, long nowNanos) {
+        Segment target = null;
+        List<Batch> run = new ArrayList<>();
+        long runBytes = 0;
+        for (Write write : writes) {
+            Batch batch = write.batch();
+            boolean extendsRun = target != null
+                    && batch != null
+                    && run.getLast().lastSeqNo() == write.afterSeqNo()
+                    && !segments.containsKey(write.afterSeqNo())
+                    && target.getSizeBytes() + runBytes < segmentBytes;
+            if (!extendsRun) {
+                if (target != null) {
+                    target.appendBatches(run, nowNanos);
+                }
+                run = new ArrayList<>();
+                runBytes = 0;
+                target = selectSegment(write, nowNanos);
+            }
+            if (batch != null) {
+                run.add(batch);
+                runBytes += SegmentCodec.getEntryBytes(batch);
+            }
+        }
+        if (target != null) {
+            target.appendBatches(run, nowNanos);
+        }
+        listSealedSegments().forEach(Segment::saveIndex);
+    }
+
+    /** Returns the segment to append the batch of {@code write} to, or null if there is nothing to append. */
+    private @Nullable Segment selectSegment(Write write, long nowNanos) {
+        Segment previous = findSegment(write.afterSeqNo());
+        StartPoint start = write.start();
+        if (previous != null && previous.getLastSeqNo() > write.afterSeqNo()) {
+            return null;
+        }
+        Segment segment = previous != null && previous.getLastSeqNo() == write.afterSeqNo() ? previous : null;
+        if (start != null && (segment == null || isDueToRoll(segment, write, nowNanos))) {
+            segment = Segment.createFile(disk, start, nowNanos);
+            addSegment(segment);
+        }
+        return write.batch() == null ? null : segment;
+    }
+
+    private boolean isDueToRoll(Segment segment, Write write, long nowNanos) {
+        return segment.getStart().afterSeqNo() < write.afterSeqNo()
+                && (write.batch() == null
+                        || segment.getSizeBytes() >= segmentBytes
+                        || nowNanos - segment.getCreatedNanos() > retentionNanos / SEGMENTS_PER_RETENTION);
+    }
+
+    /** Deletes the oldest segments that exceed a retention limit and hold no record after {@code floorSeqNo}. */
+    void enforceRetention(long floorSeqNo, long nowNanos) {
+        long sizeBytes = getSizeBytes();
+        for (Segment segment : listSealedSegments()) {
+            boolean expired = sizeBytes > retentionBytes || nowNanos - segment.getModifiedNanos() > retentionNanos;
+            if (!expired || segment.getLastSeqNo() > floorSeqNo) {
+                return;
+            }
+            segments.remove(segment.getStart().afterSeqNo());
+            segment.deleteFiles();
+            sizeBytes -= segment.getSizeBytes();
+        }
+    }
+
+    /** Truncates each segment on which a read has failed to its valid prefix. */
+    void scanSuspectSegments() {
+        segments.values().stream().filter(Segment::isSuspect).forEach(Segment::scanFile);
+    }
+
+    List<Batch> readBatches(long afterSeqNo) {
+        Segment segment = findSegment(afterSeqNo);
+        return segment == null || segment.isSuspect() ? List.of() : segment.readBatches(afterSeqNo);
+    }
+
+    /** Returns the range of each segment that can be read, ascending. */
+    List<SeqNoRange> listRanges() {
+        return segments.values().stream()
+                .filter(segment -> !segment.isSuspect())
+                .map(segment -> new SeqNoRange(segment.getStart().afterSeqNo(), segment.getLastSeqNo()))
+                .toList();
+    }
+
+    /** Returns the first segment start at or after {@code minimumSeqNo} from which {@code floorSeqNo} is reached. */
+    Optional<StartPoint> findStartPoint(long minimumSeqNo, long floorSeqNo) {
+        Long floorKey = segments.floorKey(floorSeqNo);
+        return Optional.ofNullable(segments.ceilingEntry(Math.max(minimumSeqNo, floorKey == null ? 0 : floorKey)))
+                .map(entry -> entry.getValue().getStart());
+    }
+
+    long getSizeBytes() {
+        return segments.values().stream().mapToLong(Segment::getSizeBytes).sum();
+    }
+
+    void closeFiles() {
+        segments.values().forEach(Segment::closeFile);
+    }
+
+    private void addSegment(Segment segment) {
+        segments.put(segment.getStart().afterSeqNo(), segment);
+    }
+
+    private @Nullable Segment findSegment(long afterSeqNo) {
+        Map.Entry<Long, Segment> entry = segments.floorEntry(afterSeqNo);
+        return entry == null ? null : entry.getValue();
+    }
+
+    private Collection<Segment> listSealedSegments() {
+        return segments.isEmpty()
+                ? List.of()
+                : segments.headMap(segments.lastKey()).values();
+    }
+}

@@ -1,0 +1,34 @@
+package dev.tidemark.channel.stream;
+
+import dev.tidemark.channel.ShardFilter;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.record.LogRecord;
+import java.util.List;
+
+/** A batch with its records decompressed and their ids hashed, to be filtered for many shards. Immutable. */
+record DecodedBatch(Batch batch, List<LogRecord> records, long[] hashes, long heapBytes) {
+    private static final long RECORD_OVERHEAD_BYTES = 128;
+
+    static DecodedBatch decodeBatch(Batch batch) {
+        List<LogRecord> records = batch.decodeRecords();
+        long[] hashes = new long[records.size()];
+        long heapBytes = batch.payload().length;
+        for (int i = 0; i < hashes.length; i++) {
+            LogRecord record = records.get(i);
+            hashes[i] = record instanceof DocumentRecord document ? HashRange.hashId(document.id()) : 0;
+            heapBytes += estimateBytes(record);
+        }
+        return new DecodedBatch(batch, records, hashes, heapBytes);
+    }
+
+    static long estimateBytes(LogRecord record) {
+        return RECORD_OVERHEAD_BYTES + (record instanceof DocumentRecord.Put put ? put.source().length : 0);
+    }
+
+    boolean matchesFilter(int recordIndex, ShardFilter filter) {
+        return !(records.get(recordIndex) instanceof DocumentRecord document)
+                || (filter.range().contains(hashes[recordIndex]) && document.indexId() == filter.indexId());
+    }
+}

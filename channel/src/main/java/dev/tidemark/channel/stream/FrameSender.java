@@ -1,0 +1,138 @@
+package dev.tidemark.channel.stream;
+
+import dev.tidemark.channel.stream.StreamMessages.Credit;
+import dev.tidemark.channel.stream.StreamMessages.Frame;
+import dev.tidemark.channel.stream.StreamMessages.StreamHeartbeat;
+import dev.tidemark.channel.stream.StreamMessages.Subscribe;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Delivers one subscription's frames reliably. A frame is lost once a message sent sufficiently later has arrived
+ * without it; a queue on the link therefore never causes a retransmission. The subscriber's credit bounds the frames
+ * that it retains. Confined to the event loop.
+ */
+final class FrameSender {
+    private static final long HEARTBEAT_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long TAIL_PROBE_NANOS = Duration.ofMillis(15).toNanos();
+    private static final long LOCAL_REORDER_NANOS = Duration.ofMillis(3).toNanos();
+    private static final long WAN_REORDER_NANOS = Duration.ofMillis(15).toNanos();
+    private static final long CERTAIN_LOSS_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long EXPIRY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** Early retransmissions, which may be spurious, add at most this fraction to the stream. */
+    private static final double RETRANSMIT_RATIO = 0.2;
+
+    private static final long MAX_RETRANSMIT_BUDGET_BYTES = 1 << 20;
+
+    private final RoleContext context;
+    private final Address subscriber;
+    private final long subscriptionId;
+    private final long reorderNanos;
+    private final Counter retransmitCounter;
+    private final CongestionWindow window;
+    private final NavigableMap<Long, Frame> unacknowledged = new TreeMap<>();
+    private long frameCount;
+    private long sentBytes;
+    private long receivedBytes;
+    private long creditBytes;
+    private long retransmitBudgetBytes = MAX_RETRANSMIT_BUDGET_BYTES;
+    private long lastSentNanos;
+    private long lastHeardNanos;
+    private long newestEchoNanos;
+
+    FrameSender(RoleContext context, Address subscriber, Subscribe request, Counter retransmitCounter) {
+        this.context = context;
+        this.subscriber = subscriber;
+        this.subscriptionId = request.subscriptionId();
+        this.creditBytes = request.creditBytes();
+        this.retransmitCounter = retransmitCounter;
+        this.reorderNanos = context.isInRegion(subscriber.node()) ? LOCAL_REORDER_NANOS : WAN_REORDER_NANOS;
+        this.lastHeardNanos = context.loop().getNanoTime();
+        this.newestEchoNanos = lastHeardNanos;
+        this.window = new CongestionWindow(lastHeardNanos);
+    }
+
+    boolean canSend() {
+        return sentBytes < creditBytes && window.tryAdmit(sentBytes - receivedBytes);
+    }
+
+    boolean isDrained() {
+        return unacknowledged.isEmpty();
+    }
+
+    boolean isExpired() {
+        return context.loop().getNanoTime() - lastHeardNanos > EXPIRY_NANOS;
+    }
+
+    void sendBatch(Batch batch) {
+        long bytes = StreamMessages.getCreditBytes(batch);
+        sentBytes += bytes;
+        retransmitBudgetBytes =
+                Math.min(MAX_RETRANSMIT_BUDGET_BYTES, retransmitBudgetBytes + (long) (bytes * RETRANSMIT_RATIO));
+        sendFrame(frameCount++, batch);
+    }
+
+    void sendHeartbeat(long headSeqNo) {
+        lastSentNanos = context.loop().getNanoTime();
+        context.endpoint().send(subscriber, Lane.LIVE, new StreamHeartbeat(subscriptionId, lastSentNanos, headSeqNo));
+    }
+
+    void sendHeartbeatIfDue(long headSeqNo) {
+        if (context.loop().getNanoTime() - lastSentNanos >= (isDrained() ? HEARTBEAT_NANOS : TAIL_PROBE_NANOS)) {
+            sendHeartbeat(headSeqNo);
+        }
+    }
+
+    /** Returns false if {@code credit} acknowledges frames of an earlier subscription with the same id. */
+    boolean handleCredit(Credit credit) {
+        if (credit.nextFrameNumber() > frameCount) {
+            return false;
+        }
+        lastHeardNanos = context.loop().getNanoTime();
+        creditBytes = Math.max(creditBytes, credit.creditBytes());
+        receivedBytes = Math.max(receivedBytes, credit.receivedBytes());
+        unacknowledged.headMap(credit.nextFrameNumber()).clear();
+        BitSet buffered = BitSet.valueOf(credit.bufferedFrames());
+        unacknowledged
+                .headMap(credit.nextFrameNumber() + buffered.length())
+                .keySet()
+                .removeIf(frameNumber -> buffered.get((int) (frameNumber - credit.nextFrameNumber())));
+        if (credit.echoNanos() - newestEchoNanos > 0) {
+            newestEchoNanos = credit.echoNanos();
+            window.recordRoundTrip(newestEchoNanos, lastHeardNanos);
+            retransmitLostFrames();
+        }
+        return true;
+    }
+
+    private void retransmitLostFrames() {
+        List<Frame> overtaken = unacknowledged.values().stream()
+                .filter(frame -> newestEchoNanos - frame.sentNanos() > reorderNanos)
+                .toList();
+        for (Frame frame : overtaken) {
+            if (retransmitBudgetBytes > 0) {
+                retransmitBudgetBytes -= StreamMessages.getCreditBytes(frame.batch());
+            } else if (newestEchoNanos - frame.sentNanos() < CERTAIN_LOSS_NANOS) {
+                continue;
+            }
+            retransmitCounter.increment();
+            sendFrame(frame.frameNumber(), frame.batch());
+        }
+    }
+
+    private void sendFrame(long frameNumber, Batch batch) {
+        lastSentNanos = context.loop().getNanoTime();
+        Frame frame = new Frame(subscriptionId, frameNumber, lastSentNanos, batch);
+        unacknowledged.put(frameNumber, frame);
+        context.endpoint().send(subscriber, Lane.LIVE, frame);
+    }
+}

@@ -1,0 +1,197 @@
+package dev.tidemark.channel.stream;
+
+import dev.tidemark.channel.Checkpoint;
+import dev.tidemark.channel.ShardFilter;
+import dev.tidemark.channel.log.SegmentLog;
+import dev.tidemark.channel.log.StartPoint;
+import dev.tidemark.channel.stream.StreamMessages.Credit;
+import dev.tidemark.channel.stream.StreamMessages.EndReason;
+import dev.tidemark.channel.stream.StreamMessages.Refusal;
+import dev.tidemark.channel.stream.StreamMessages.SourceQuery;
+import dev.tidemark.channel.stream.StreamMessages.SourceStatus;
+import dev.tidemark.channel.stream.StreamMessages.StartPointRequest;
+import dev.tidemark.channel.stream.StreamMessages.Subscribe;
+import dev.tidemark.channel.stream.StreamMessages.Unsubscribe;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves subscriptions from the log of a log node or relay. Confined to the event loop. */
+public final class Publisher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
+
+    /** Also the longest time for which filtered records are coalesced. */
+    private static final Duration TIMER_INTERVAL = Duration.ofMillis(10);
+
+    private record Subscription(Address subscriber, Subscribe request, FrameSender sender, LogCursor<?> cursor) {}
+
+    private final RoleContext context;
+    private final SegmentLog log;
+    private final Supplier<Upstream> upstream;
+    private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+    private final DecodedBatchCache decodedBatches = new DecodedBatchCache();
+    private final Counter retransmitCounter;
+    private final EventLoop.Timer timer;
+
+    public Publisher(RoleContext context, SegmentLog log, Supplier<Upstream> upstream) {
+        this.context = context;
+        this.log = log;
+        this.upstream = upstream;
+        Endpoint endpoint = context.endpoint();
+        EventLoop loop = context.loop();
+        String role = endpoint.getAddress().role().toString();
+        retransmitCounter = context.metrics().counter("tidemark.channel.retransmitted.frames", "role", role);
+        Gauge.builder("tidemark.channel.subscriptions", subscriptions, Map::size)
+                .tag("role", role)
+                .register(context.metrics());
+        timer = loop.schedulePeriodically(TIMER_INTERVAL, this::serveSubscriptions);
+        endpoint.onMessage(Subscribe.class, loop, this::handleSubscribe);
+        endpoint.onMessage(Credit.class, loop, this::handleCredit);
+        endpoint.onMessage(Unsubscribe.class, loop, (_, message) -> subscriptions.remove(message.subscriptionId()));
+        endpoint.onMessage(SourceQuery.class, loop, this::handleQuery);
+        endpoint.onRequest(StartPointRequest.class, loop, (_, request) -> findStartPoint(request));
+    }
+
+    /** Appends {@code batch} to the log, and forwards it without waiting for the disk. */
+    public void publishBatch(Batch batch) {
+        log.append(batch);
+        if (batch.hasCatalog()) {
+            endConflictingSubscriptions();
+        }
+        for (Subscription subscription : subscriptions.values()) {
+            if (batch.tick() != null || subscription.request().filter() == null) {
+                sendAvailable(subscription);
+            }
+        }
+    }
+
+    /** Moves the head of the log past a gap. Subscriptions end when they reach the hole. */
+    public void resetLog(StartPoint start) {
+        log.reset(start);
+        endConflictingSubscriptions();
+    }
+
+    @Override
+    public void close() {
+        timer.cancel();
+    }
+
+    private void handleSubscribe(Address subscriber, Subscribe request) {
+        Subscription subscription = subscriptions.get(request.subscriptionId());
+        if (subscription == null) {
+            if (hasConflict(request)) {
+                refuseHistory(subscriber, request);
+                return;
+            }
+            ShardFilter filter = request.filter();
+            LogCursor<?> cursor = filter == null
+                    ? new LogCursor.Unfiltered(log, request.afterSeqNo())
+                    : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedBatches);
+            FrameSender sender = new FrameSender(context, subscriber, request, retransmitCounter);
+            subscription = new Subscription(subscriber, request, sender, cursor);
+            subscriptions.put(request.subscriptionId(), subscription);
+        }
+        subscription.sender().sendHeartbeat(log.getHeadSeqNo());
+        sendAvailable(subscription);
+    }
+
+    private void handleCredit(Address subscriber, Credit credit) {
+        Subscription subscription = subscriptions.get(credit.subscriptionId());
+        if (subscription == null || !subscription.sender().handleCredit(credit)) {
+            endSubscription(subscriber, credit.subscriptionId(), EndReason.UNKNOWN_SUBSCRIPTION);
+        } else {
+            sendAvailable(subscription);
+        }
+    }
+
+    private void handleQuery(Address sender, SourceQuery query) {
+        long replayStartSeqNo =
+                log.findReplayStart(0).map(StartPoint::afterSeqNo).orElse(0L);
+        SourceStatus status = new SourceStatus(
+                query.sentNanos(), log.listRanges(), replayStartSeqNo, log.getHistory(), upstream.get());
+        context.endpoint().send(sender, Lane.CONTROL, status);
+    }
+
+    private CompletableFuture<StartPoint> findStartPoint(StartPointRequest request) {
+        Checkpoint newest = log.getCheckpoint();
+        long tickSeqNo = newest.tick().seqNo();
+        Optional<StartPoint> start =
+                request.fromReplayFloor() ? log.findReplayStart(request.afterSeqNo() + 1) : Optional.empty();
+        if (start.isPresent()) {
+            return CompletableFuture.completedFuture(start.get());
+        }
+        if (tickSeqNo > request.afterSeqNo()
+                && tickSeqNo >= log.listRanges().getLast().afterSeqNo()) {
+            return CompletableFuture.completedFuture(new StartPoint(tickSeqNo, newest));
+        }
+        return CompletableFuture.failedFuture(
+                ApiException.unavailable("the log has no tick after seqNo " + request.afterSeqNo()));
+    }
+
+    private void serveSubscriptions() {
+        for (Subscription subscription : List.copyOf(subscriptions.values())) {
+            long subscriptionId = subscription.request().subscriptionId();
+            FrameSender sender = subscription.sender();
+            if (sender.isExpired()) {
+                subscriptions.remove(subscriptionId);
+            } else if (subscription.cursor().isAtHole() && sender.isDrained()) {
+                endSubscription(subscription.subscriber(), subscriptionId, EndReason.POSITION_UNAVAILABLE);
+            } else {
+                sendAvailable(subscription);
+                sender.sendHeartbeatIfDue(log.getHeadSeqNo());
+            }
+        }
+    }
+
+    private void sendAvailable(Subscription subscription) {
+        subscription.cursor().sendAvailable(subscription.sender(), () -> {
+            if (subscription.equals(subscriptions.get(subscription.request().subscriptionId()))) {
+                sendAvailable(subscription);
+            }
+        });
+    }
+
+    /**
+     * A subscriber that was ahead of this log has been compared only up to the log's head. Histories diverge only at
+     * a catalog record, so comparing again at each one finds a conflict before any frame is sent.
+     */
+    private void endConflictingSubscriptions() {
+        for (Subscription subscription : List.copyOf(subscriptions.values())) {
+            if (hasConflict(subscription.request())) {
+                refuseHistory(subscription.subscriber(), subscription.request());
+            }
+        }
+    }
+
+    private boolean hasConflict(Subscribe request) {
+        return request.history().conflictsWith(request.afterSeqNo(), log.getHistory(), log.getHeadSeqNo());
+    }
+
+    private void refuseHistory(Address subscriber, Subscribe request) {
+        LOG.error(
+                "refusing the subscription of node {}: its history at seqNo {} conflicts with this log's",
+                subscriber.node(),
+                request.afterSeqNo());
+        endSubscription(subscriber, request.subscriptionId(), EndReason.HISTORY_MISMATCH);
+    }
+
+    private void endSubscription(Address subscriber, long subscriptionId, EndReason reason) {
+        subscriptions.remove(subscriptionId);
+        context.endpoint().send(subscriber, Lane.CONTROL, new Refusal(subscriptionId, reason));
+    }
+}

@@ -1,0 +1,148 @@
+package dev.tidemark.channel.stream;
+
+import dev.tidemark.channel.ShardFilter;
+import dev.tidemark.channel.log.StartPoint;
+import dev.tidemark.channel.stream.StreamMessages.Frame;
+import dev.tidemark.channel.stream.StreamMessages.Refusal;
+import dev.tidemark.channel.stream.StreamMessages.SourceQuery;
+import dev.tidemark.channel.stream.StreamMessages.SourceStatus;
+import dev.tidemark.channel.stream.StreamMessages.StartPointRequest;
+import dev.tidemark.channel.stream.StreamMessages.StreamHeartbeat;
+import dev.tidemark.channel.stream.StreamMessages.Subscribe;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One role's subscriptions, and what it knows about the sources that it polls. Confined to the event loop. */
+public final class Subscriber implements AutoCloseable {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+    private static final Duration START_POINT_TIMEOUT = Duration.ofSeconds(2);
+    private static final long LOCAL_SILENCE_NANOS = Duration.ofMillis(350).toNanos();
+    private static final long WAN_SILENCE_NANOS = Duration.ofMillis(600).toNanos();
+
+    /** A log node or relay, and its newest status. */
+    public record Source(Address address, SourceStatus status, long receivedNanos) {
+        public long getRoundTripNanos() {
+            return receivedNanos - status.echoNanos();
+        }
+
+        public boolean conflictsWith(History history, long seqNo) {
+            return history.conflictsWith(seqNo, status.history(), status.getHeadSeqNo());
+        }
+    }
+
+    private final RoleContext context;
+    private final Map<Long, InboundStream> streams = new LinkedHashMap<>();
+    private final Map<Address, Source> sources = new HashMap<>();
+    private final EventLoop.Timer timer;
+    private final long startNanos;
+
+    public Subscriber(RoleContext context) {
+        this.context = context;
+        Endpoint endpoint = context.endpoint();
+        EventLoop loop = context.loop();
+        startNanos = loop.getNanoTime();
+        timer = loop.schedulePeriodically(RETRY_INTERVAL, () -> {
+            streams.values().removeIf(InboundStream::isClosed);
+            List.copyOf(streams.values()).forEach(InboundStream::checkProgress);
+        });
+        endpoint.onMessage(
+                Frame.class, loop, (_, frame) -> dispatch(frame.subscriptionId(), stream -> stream.handleFrame(frame)));
+        endpoint.onMessage(
+                StreamHeartbeat.class,
+                loop,
+                (_, heartbeat) ->
+                        dispatch(heartbeat.subscriptionId(), stream -> stream.handleHeartbeat(heartbeat.sentNanos())));
+        endpoint.onMessage(
+                Refusal.class,
+                loop,
+                (_, refusal) -> dispatch(refusal.subscriptionId(), stream -> stream.endStream(refusal.reason())));
+        endpoint.onMessage(SourceStatus.class, loop, this::handleStatus);
+    }
+
+    /** Subscribes to the records after {@code afterSeqNo}, which without a filter is the end of a batch. */
+    public InboundStream openStream(
+            Address source, long afterSeqNo, History history, @Nullable ShardFilter filter, InboundStream.Sink sink) {
+        Subscribe request =
+                new Subscribe(context.random().nextLong(), afterSeqNo, history, filter, sink.getAvailableBytes());
+        InboundStream stream = new InboundStream(context, source, request, sink);
+        streams.put(request.subscriptionId(), stream);
+        stream.checkProgress();
+        return stream;
+    }
+
+    /**
+     * Asks {@code source} where to restart after a gap, and calls back on the event loop. The result is empty if the
+     * call fails, or if the start point belongs to another history than {@code history}.
+     */
+    public void fetchStartPoint(
+            Address source, StartPointRequest request, History history, Consumer<Optional<StartPoint>> callback) {
+        context.endpoint()
+                .call(source, Lane.CONTROL, request, START_POINT_TIMEOUT)
+                .whenComplete((response, _) -> context.loop()
+                        .execute(() -> callback.accept(Optional.ofNullable(response)
+                                .filter(start -> !history.conflictsWith(
+                                        request.afterSeqNo(),
+                                        start.checkpoint().catalog().history(),
+                                        start.afterSeqNo())))));
+    }
+
+    /** Asks each node for its status. Call it about every 100 ms to keep the nodes in {@link #listLiveSources}. */
+    public void pollSources(List<String> nodes, Role role) {
+        SourceQuery query = new SourceQuery(context.loop().getNanoTime());
+        nodes.forEach(node -> context.endpoint().send(new Address(node, role), Lane.CONTROL, query));
+    }
+
+    /** Returns those of {@code nodes} that have answered recently, in the same order. */
+    public List<Source> listLiveSources(List<String> nodes, Role role) {
+        List<Source> live = new ArrayList<>();
+        for (String node : nodes) {
+            Source source = sources.get(new Address(node, role));
+            long maxSilenceNanos = context.isInRegion(node) ? LOCAL_SILENCE_NANOS : WAN_SILENCE_NANOS;
+            if (context.endpoint().isResponsive(node)
+                    && source != null
+                    && getSilenceNanos(node, role) < maxSilenceNanos) {
+                live.add(source);
+            }
+        }
+        return live;
+    }
+
+    /** Returns the time since the node's last status, or since this role started. */
+    public long getSilenceNanos(String node, Role role) {
+        Source source = sources.get(new Address(node, role));
+        return context.loop().getNanoTime() - (source == null ? startNanos : source.receivedNanos());
+    }
+
+    @Override
+    public void close() {
+        timer.cancel();
+    }
+
+    private void handleStatus(Address sender, SourceStatus status) {
+        Source known = sources.get(sender);
+        if (known == null || status.echoNanos() - known.status().echoNanos() > 0) {
+            sources.put(sender, new Source(sender, status, context.loop().getNanoTime()));
+        }
+    }
+
+    private void dispatch(long subscriptionId, Consumer<InboundStream> handler) {
+        InboundStream stream = streams.get(subscriptionId);
+        if (stream != null && !stream.isClosed()) {
+            handler.accept(stream);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tidemark.channel.stream;
+
+import java.util.List;
+
+/**
+ * How a source gets its records.
+ *
+ * @param connected whether records flow to it from a log node
+ * @param leader for a log node, whether it is the Raft leader; for a relay, whether it pulls its region's WAN copy
+ * @param access the best way in which a relay could pull that copy
+ * @param path the relays between the source and the log node, nearest first
+ * @param roundTripNanos the sum of the round trips along {@code path}
+ */
+public record Upstream(boolean connected, boolean leader, Access access, List<String> path, long roundTripNanos) {
+    public static final Upstream NONE = new Upstream(false, false, Access.NONE, List.of(), 0);
+
+    /** From best to worst. */
+    public enum Access {
+        DIRECT,
+        THROUGH_REGION,
+        /** It reaches no source outside its region's relays, is behind its peers, or cannot write its log. */
+        NONE
+    }
+
+    public static Upstream ofLogNode(boolean leader) {
+        return new Upstream(true, leader, Access.DIRECT, List.of(), 0);
+    }
+}

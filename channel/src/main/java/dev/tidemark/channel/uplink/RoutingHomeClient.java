@@ -1,0 +1,157 @@
+package dev.tidemark.channel.uplink;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.CallException;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the leader by following the log nodes' hints, and avoids the nodes that are not responsive. Thread-safe. */
+public final class RoutingHomeClient implements HomeClient {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(25);
+    private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
+
+    /** A request that cannot be resent outlasts a short pause of the leader, such as a garbage collection. */
+    private static final int MAX_UNRESPONSIVE_CHECK_COUNT = 10;
+
+    /** No heartbeat covers a routed call, so a node that is silent this long stops being the presumed leader. */
+    private static final int MAX_ROUTED_CHECK_COUNT = 15;
+
+    private final RoleContext context;
+    private volatile String presumedLeader = "";
+    private volatile List<String> routeToHome = List.of();
+
+    public RoutingHomeClient(RoleContext context) {
+        this.context = context;
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+        Call<R> call = new Call<>(lane, request, idempotent, timeout);
+        call.startAttempt();
+        return call.result;
+    }
+
+    @Override
+    public void setRouteToHome(List<String> via) {
+        routeToHome = List.copyOf(via);
+    }
+
+    /** Returns the presumed leader or the next responsive log node, or null if there is no way to any. */
+    private @Nullable Address selectTarget() {
+        List<String> logNodes = context.getTopology().listLogNodes();
+        int first = Math.max(0, logNodes.indexOf(presumedLeader));
+        for (int i = 0; i < logNodes.size(); i++) {
+            String node = logNodes.get((first + i) % logNodes.size());
+            if (context.endpoint().isResponsive(node)) {
+                return new Address(node, Role.LOG);
+            }
+        }
+        List<String> via = routeToHome;
+        return via.isEmpty() ? null : new Address(logNodes.get(first), Role.LOG, via);
+    }
+
+    private void skipNode(String node) {
+        List<String> logNodes = context.getTopology().listLogNodes();
+        presumedLeader = logNodes.get((logNodes.indexOf(node) + 1) % logNodes.size());
+    }
+
+    /** One request. At most one of its attempts is unsettled at a time. */
+    private final class Call<R> {
+        private final CompletableFuture<R> result = new CompletableFuture<>();
+        private final Lane lane;
+        private final Request<R> request;
+        private final boolean idempotent;
+        private final Duration timeout;
+        private final long deadlineNanos;
+        private volatile boolean redirected;
+
+        Call(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+            this.lane = lane;
+            this.request = request;
+            this.idempotent = idempotent;
+            this.timeout = timeout;
+            this.deadlineNanos = context.loop().getNanoTime() + timeout.toNanos();
+        }
+
+        void startAttempt() {
+            long remainingNanos = deadlineNanos - context.loop().getNanoTime();
+            if (remainingNanos <= 0) {
+                result.completeExceptionally(ApiException.unavailable(
+                        "no leader of the home log answered within " + timeout.toMillis() + " ms"));
+                return;
+            }
+            Address target = selectTarget();
+            if (target == null) {
+                context.loop().schedule(RETRY_DELAY, this::startAttempt);
+                return;
+            }
+            CompletableFuture<R> attempt = context.endpoint()
+                    .call(target, lane, request, Duration.ofNanos(remainingNanos))
+                    .copy();
+            watchAttempt(attempt, target, 0);
+            attempt.whenComplete((response, failure) -> {
+                if (failure == null) {
+                    presumedLeader = target.node();
+                    result.complete(response);
+                } else {
+                    handleFailure(target.node(), Futures.unwrapFailure(failure));
+                }
+            });
+        }
+
+        private void watchAttempt(CompletableFuture<R> attempt, Address target, int failedCheckCount) {
+            EventLoop.Timer timer = context.loop().schedule(WATCH_INTERVAL, () -> {
+                boolean routed = !target.via().isEmpty();
+                int count = !routed && context.endpoint().isResponsive(target.node()) ? 0 : failedCheckCount + 1;
+                if (routed && count == MAX_ROUTED_CHECK_COUNT) {
+                    skipNode(target.node());
+                } else if (!routed && count >= (idempotent ? 1 : MAX_UNRESPONSIVE_CHECK_COUNT)) {
+                    attempt.completeExceptionally(new CallException("the node is not responsive", true));
+                } else {
+                    watchAttempt(attempt, target, count);
+                }
+            });
+            attempt.whenComplete((_, _) -> timer.cancel());
+        }
+
+        private void handleFailure(String node, Throwable failure) {
+            if (failure instanceof ApiException declined && declined.getStatus() == NOT_LEADER_STATUS) {
+                followHint(node, declined.getReason());
+            } else if (failure instanceof CallException lost) {
+                skipNode(node);
+                if (idempotent || !lost.isPossiblyDelivered()) {
+                    context.loop().schedule(RETRY_DELAY, this::startAttempt);
+                } else {
+                    result.completeExceptionally(ApiException.unavailable(
+                            "the outcome is unknown: log node [" + node + "] did not answer: " + lost.getMessage()));
+                }
+            } else {
+                result.completeExceptionally(failure);
+            }
+        }
+
+        /** Only the first hint is followed at once, because hints form cycles during an election. */
+        private void followHint(String node, String hint) {
+            if (context.getTopology().listLogNodes().contains(hint)) {
+                presumedLeader = hint;
+            } else {
+                skipNode(node);
+            }
+            if (redirected) {
+                context.loop().schedule(RETRY_DELAY, this::startAttempt);
+            } else {
+                redirected = true;
+                startAttempt();
+            }
+        }
+    }
+}
