@@ -1,0 +1,123 @@
+package dev.tidemark.core.mapping;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.Settings;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Converts between the API's {@code settings} and {@code mappings} and a {@link Layout}. */
+public final class Layouts {
+    private static final int MAX_SHARD_COUNT = 1024;
+    private static final int MAX_REPLICA_COUNT = 1024;
+    private static final int MAX_SETTING_DEPTH = 5;
+
+    private Layouts() {}
+
+    /**
+     * Validates the body of a create-index or rebuild request. What it omits is kept from {@code previous}: the
+     * mappings as a whole, and each setting by itself, where {@code sort} and each analysis component count as one
+     * setting. A null setting returns to its default.
+     */
+    public static Layout parseLayout(JsonNode body, @Nullable Layout previous, Settings clusterSettings) {
+        JsonObjectReader request = new JsonObjectReader(
+                body.isMissingNode() ? Json.MAPPER.createObjectNode() : body, "index definition", "parse_exception");
+        ObjectNode changes = Json.MAPPER.createObjectNode();
+        request.listProperties("settings").forEach(entry -> expandSetting(entry.getKey(), entry.getValue(), changes));
+        JsonNode mappings = request.findNode("mappings");
+        request.rejectUnreadKeys();
+
+        ObjectNode settings = previous == null ? Json.MAPPER.createObjectNode() : parseObject(previous.settingsJson());
+        mergeSettings(settings, changes, "");
+        JsonObjectReader reader = new JsonObjectReader(settings, "index settings", "illegal_argument_exception");
+        int shardCount = reader.getInt(
+                "number_of_shards", clusterSettings.get(CoreSettings.DEFAULT_SHARD_COUNT), 1, MAX_SHARD_COUNT);
+        int replicaCount = reader.getInt(
+                "number_of_replicas", clusterSettings.get(CoreSettings.DEFAULT_REPLICA_COUNT), 0, MAX_REPLICA_COUNT);
+        boolean allowRecreate = reader.getBoolean("allow_recreate", false);
+        reader.findNode("sort");
+        reader.findNode("analysis");
+        reader.rejectUnreadKeys();
+        settings.put("number_of_shards", Integer.toString(shardCount));
+        settings.put("number_of_replicas", Integer.toString(replicaCount));
+
+        String mappingsJson = previous == null ? "{}" : previous.mappingsJson();
+        if (mappings != null) {
+            int maxDepth = clusterSettings.get(CoreSettings.MAX_NESTING_DEPTH);
+            mappingsJson = MappingParser.normalizeMappings(mappings, maxDepth).toString();
+        }
+        Layout layout = new Layout(shardCount, replicaCount, allowRecreate, settings.toString(), mappingsJson);
+        Schema.of(layout);
+        return layout;
+    }
+
+    /** Returns the value of {@code settings} in {@code GET /{index}}. */
+    public static ObjectNode renderSettings(Layout layout) {
+        return Json.MAPPER.createObjectNode().set("index", parseObject(layout.settingsJson()));
+    }
+
+    /** Returns the value of {@code mappings} in {@code GET /{index}}. */
+    public static ObjectNode renderMappings(Layout layout) {
+        return parseObject(layout.mappingsJson());
+    }
+
+    static ObjectNode parseObject(String json) {
+        return (ObjectNode) Json.MAPPER.readTree(json);
+    }
+
+    /** Adds the setting to {@code root} in nested form, without the {@code index.} prefix, with string values. */
+    private static void expandSetting(String key, JsonNode value, ObjectNode root) {
+        if (value.isObject()) {
+            value.properties().forEach(entry -> expandSetting(key + "." + entry.getKey(), entry.getValue(), root));
+            return;
+        }
+        String[] path = key.replaceFirst("^index\\.", "").split("\\.", MAX_SETTING_DEPTH);
+        ObjectNode parent = root;
+        for (int i = 0; i < path.length; i++) {
+            JsonNode existing = parent.get(path[i]);
+            if (existing != null && (i == path.length - 1 || !existing.isObject())) {
+                throw ApiException.illegalArgument("setting [" + key + "] is defined more than once");
+            }
+            if (i < path.length - 1) {
+                parent = parent.withObjectProperty(path[i]);
+            }
+        }
+        parent.set(path[path.length - 1], convertToStrings(value));
+    }
+
+    private static JsonNode convertToStrings(JsonNode value) {
+        if (value.isArray()) {
+            ArrayNode strings = Json.MAPPER.createArrayNode();
+            value.forEach(element -> strings.add(convertToStrings(element)));
+            return strings;
+        }
+        return value.isNull() || value.isObject() ? value : Json.MAPPER.stringNode(value.asString());
+    }
+
+    private static void mergeSettings(ObjectNode settings, JsonNode changes, String prefix) {
+        for (Map.Entry<String, JsonNode> change : changes.properties()) {
+            String key = change.getKey();
+            if (change.getValue().isNull()) {
+                settings.remove(key);
+            } else if (change.getValue().isObject() && (prefix + key).matches("analysis(\\.[^.]*)?")) {
+                mergeSettings(settings.withObjectProperty(key), change.getValue(), prefix + key + ".");
+            } else {
+                settings.set(key, change.getValue());
+            }
+        }
+        sortProperties(settings);
+    }
+
+    static void sortProperties(ObjectNode object) {
+        Map<String, JsonNode> sorted = new TreeMap<>();
+        object.forEachEntry(sorted::put);
+        object.removeAll().setAll(sorted);
+    }
+}

@@ -1,0 +1,163 @@
+package dev.tidemark.core.mapping;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.ObjectMapping.Dynamic;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Builds the mapping tree of one {@code mappings} object. */
+final class MappingParser {
+    static final String ERROR_TYPE = "mapper_parsing_exception";
+    static final Set<String> METADATA_FIELDS = Set.of(
+            "_id", "_index", "_source", "_seq_no", "_version", "_routing", "_field_names", "_ignored", "_primary_term");
+    private static final int MAX_FIELD_COUNT = 1000;
+
+    private final Analyzers analyzers;
+    private final Map<String, Mapping> mappingsByPath = new TreeMap<>();
+    private final Map<FieldMapping, List<String>> copyTargetNames = new LinkedHashMap<>();
+
+    MappingParser(Analyzers analyzers) {
+        this.analyzers = analyzers;
+    }
+
+    /** Returns a copy of {@code mappings} with dotted field names expanded to objects, and sorted properties. */
+    static ObjectNode normalizeMappings(JsonNode mappings, int remainingDepth) {
+        if (remainingDepth <= 0) {
+            throw ApiException.illegalArgument("the mappings are nested deeper than [limits.max_nesting_depth]");
+        }
+        JsonObjectReader reader = new JsonObjectReader(mappings, "mappings", ERROR_TYPE);
+        ObjectNode properties = Json.MAPPER.createObjectNode();
+        for (Map.Entry<String, JsonNode> property : reader.listProperties("properties")) {
+            String[] path = property.getKey().split("\\.", 2);
+            JsonNode definition = property.getValue();
+            if (path[0].isBlank() || !definition.isObject()) {
+                throw reader.createError(
+                        "field [" + property.getKey() + "] needs a name and an object as its definition");
+            }
+            ObjectNode target = properties.withObjectProperty(path[0]);
+            if (path.length == 2) {
+                target.withObjectProperty("properties").set(path[1], definition);
+            } else {
+                ObjectNode copy = (ObjectNode) definition.deepCopy();
+                if (target.has("properties") && copy.path("properties").isObject()) {
+                    target.withObjectProperty("properties").setAll((ObjectNode) copy.remove("properties"));
+                }
+                target.setAll(copy);
+            }
+        }
+        ObjectNode normalized = Json.MAPPER.createObjectNode().setAll((ObjectNode) mappings);
+        normalized.remove("properties");
+        if (mappings.path("dynamic").isBoolean()) {
+            normalized.put("dynamic", mappings.get("dynamic").asString());
+        }
+        Layouts.sortProperties(properties);
+        for (Map.Entry<String, JsonNode> property : properties.properties()) {
+            normalized
+                    .withObjectProperty("properties")
+                    .set(property.getKey(), normalizeMappings(property.getValue(), remainingDepth - 1));
+        }
+        if (!properties.isEmpty() && normalized.path("type").asString("").equals("object")) {
+            normalized.remove("type");
+        }
+        return normalized;
+    }
+
+    ObjectMapping parseRoot(JsonNode mappings) {
+        JsonObjectReader reader = new JsonObjectReader(mappings, "mappings", ERROR_TYPE);
+        reader.listProperties("_meta");
+        ObjectMapping root = parseObject("", reader, Dynamic.UNSPECIFIED);
+        reader.rejectUnreadKeys();
+        copyTargetNames.forEach((field, names) -> names.forEach(name -> {
+            if (!(mappingsByPath.get(name) instanceof FieldMapping target)) {
+                throw reader.createError(
+                        "[copy_to] of field [" + field.getName() + "] names the unmapped field [" + name + "]");
+            }
+            field.copyTargets.add(target);
+        }));
+        return root;
+    }
+
+    /** Returns every object, field and multi-field by its full path, in path order. */
+    Map<String, Mapping> getMappingsByPath() {
+        return mappingsByPath;
+    }
+
+    private ObjectMapping parseObject(String path, JsonObjectReader reader, Dynamic inheritedDynamic) {
+        String dynamicText = reader.findString("dynamic");
+        Dynamic dynamic = switch (dynamicText) {
+            case null -> inheritedDynamic;
+            case "false" -> Dynamic.FALSE;
+            case "strict" -> Dynamic.STRICT;
+            default ->
+                throw reader.createError("does not support [dynamic: " + dynamicText
+                        + "]: mappings change only by a rebuild; omit it, or use false or strict");
+        };
+        Map<String, Mapping> properties = new HashMap<>();
+        for (Map.Entry<String, JsonNode> property : reader.listProperties("properties")) {
+            String name = path.isEmpty() ? property.getKey() : path + "." + property.getKey();
+            properties.put(property.getKey(), parseMapping(name, property.getValue(), dynamic));
+        }
+        return new ObjectMapping(path, dynamic, reader.getBoolean("enabled", true), properties);
+    }
+
+    private Mapping parseMapping(String name, JsonNode definition, Dynamic dynamic) {
+        JsonObjectReader reader = new JsonObjectReader(definition, name, ERROR_TYPE);
+        if (METADATA_FIELDS.contains(name)) {
+            throw reader.createError("is a metadata field and cannot be mapped");
+        }
+        String type = reader.getString("type", "object");
+        Mapping mapping = type.equals("object") ? parseObject(name, reader, dynamic) : parseField(name, type, reader);
+        reader.rejectUnreadKeys();
+        mappingsByPath.put(name, mapping);
+        if (mappingsByPath.size() > MAX_FIELD_COUNT) {
+            throw ApiException.illegalArgument("the mappings have more than " + MAX_FIELD_COUNT + " fields");
+        }
+        return mapping;
+    }
+
+    private FieldMapping parseField(String name, String type, JsonObjectReader reader) {
+        FieldMapping field;
+        try {
+            field = switch (type) {
+                case "text" -> new TextMapping(name, reader, analyzers);
+                case "keyword" -> new KeywordMapping(name, reader, analyzers);
+                case "geo_point" -> new GeoPointMapping(name, reader);
+                case "long", "integer", "short", "byte", "double", "float", "date", "boolean" ->
+                    new NumericMapping(name, NumericType.valueOf(type.toUpperCase(Locale.ROOT)), reader);
+                default -> throw reader.createError("has the unsupported field type [" + type + "]");
+            };
+        } catch (IllegalArgumentException e) {
+            throw reader.createError(String.valueOf(e.getMessage()));
+        }
+        reader.listProperties("meta");
+        if (reader.getBoolean("store", false)) {
+            throw reader.createError("does not support [store]: values are returned from _source");
+        }
+        if (field instanceof GeoPointMapping) {
+            return field;
+        }
+        copyTargetNames.put(field, reader.listStrings("copy_to"));
+        for (Map.Entry<String, JsonNode> entry : reader.listProperties("fields")) {
+            JsonNode definition = entry.getValue();
+            if (entry.getKey().contains(".")
+                    || definition.has("fields")
+                    || definition.has("copy_to")
+                    || !(parseMapping(name + "." + entry.getKey(), definition, Dynamic.FALSE)
+                            instanceof FieldMapping multiField)) {
+                throw reader.createError("multi-field [" + entry.getKey()
+                        + "] must have a leaf type, a name without dots, and no [fields] or [copy_to]");
+            }
+            field.copyTargets.add(multiField);
+        }
+        return field;
+    }
+}

@@ -1,0 +1,92 @@
+package dev.tidemark.core.mapping;
+
+import dev.tidemark.core.JsonObjectReader;
+import java.math.RoundingMode;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.LongField;
+import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.Term;
+import org.jspecify.annotations.Nullable;
+
+/** A number, {@code date} or {@code boolean} field. A boolean is indexed as a term, the others as a long point. */
+public final class NumericMapping extends FieldMapping {
+    private final NumericType type;
+    private final DateFormat dateFormat;
+    private final boolean coerce;
+    private final boolean ignoreMalformed;
+    private final @Nullable Long nullValue;
+
+    NumericMapping(String name, NumericType type, JsonObjectReader parameters) {
+        super(name, parameters, true);
+        this.type = type;
+        String format = type == NumericType.DATE ? parameters.findString("format") : null;
+        dateFormat = format == null ? DateFormat.DEFAULT : DateFormat.parseFormat(format);
+        coerce = type == NumericType.DATE || type == NumericType.BOOLEAN || parameters.getBoolean("coerce", true);
+        ignoreMalformed = type != NumericType.BOOLEAN && parameters.getBoolean("ignore_malformed", false);
+        String nullText = parameters.findString("null_value");
+        nullValue = nullText == null ? null : parseValue(nullText);
+    }
+
+    public NumericType getType() {
+        return type;
+    }
+
+    public DateFormat getDateFormat() {
+        return dateFormat;
+    }
+
+    public Term createBooleanTerm(long value) {
+        return new Term(getName(), value == 0 ? "F" : "T");
+    }
+
+    /** Returns the encoded value, or throws {@link IllegalArgumentException}. */
+    public long parseValue(String text) {
+        return switch (type) {
+            case DATE -> dateFormat.parseMillis(text, false, ZoneOffset.UTC);
+            case BOOLEAN ->
+                switch (text) {
+                    case "true" -> 1;
+                    case "false", "" -> 0;
+                    default -> throw new IllegalArgumentException("value [" + text + "] is not true or false");
+                };
+            default -> type.parseNumber(text, coerce ? RoundingMode.DOWN : RoundingMode.UNNECESSARY);
+        };
+    }
+
+    @Override
+    boolean ignoresMalformed() {
+        return ignoreMalformed;
+    }
+
+    @Override
+    void addValue(@Nullable String text, boolean quoted, @Nullable List<IndexableField> document) {
+        if (quoted && !coerce) {
+            throw new IllegalArgumentException("value is a string, and [coerce] is false");
+        }
+        boolean isNumber = type != NumericType.DATE && type != NumericType.BOOLEAN;
+        Long value = text == null || (isNumber && text.isEmpty()) ? nullValue : Long.valueOf(parseValue(text));
+        if (value == null || document == null) {
+            return;
+        }
+        if (isIndexed() && hasDocValues() && type != NumericType.BOOLEAN) {
+            document.add(new LongField(getName(), value, Field.Store.NO));
+            return;
+        }
+        if (isIndexed()) {
+            document.add(
+                    type == NumericType.BOOLEAN
+                            ? new StringField(
+                                    getName(), createBooleanTerm(value).bytes(), Field.Store.NO)
+                            : new LongPoint(getName(), value));
+        }
+        if (hasDocValues()) {
+            document.add(new SortedNumericDocValuesField(getName(), value));
+        }
+        addExistsMarker(document);
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tidemark.core.mapping;
+
+import java.util.Map;
+
+/**
+ * The root of a mapping, or an object field.
+ *
+ * @param enabled false if the object's content is kept in {@code _source} without being read
+ */
+public record ObjectMapping(String name, Dynamic dynamic, boolean enabled, Map<String, Mapping> properties)
+        implements Mapping {
+    /** The treatment of a field that the mapping lacks. It is never indexed. */
+    public enum Dynamic {
+        /** A document may contain it; a search that names it is rejected. */
+        UNSPECIFIED,
+        /** A document may contain it; a search treats it as absent. */
+        FALSE,
+        /** A document that contains it is rejected; a search treats it as absent. */
+        STRICT
+    }
+
+    @Override
+    public String getName() {
+        return name;
+    }
+}

@@ -1,0 +1,188 @@
+package dev.tidemark.core.mapping;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.record.DocumentRecord.Put;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A compiled {@link Layout}. Immutable and thread-safe. Invalid input causes an {@link ApiException} of status 400. */
+public final class Schema {
+    private static final int MAX_CACHED_COUNT = 1024;
+    private static final LoadingCache<Layout, Schema> CACHE = Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_COUNT)
+            .executor(Runnable::run)
+            .build(Schema::new);
+
+    private final Analyzers analyzers;
+    private final ObjectMapping root;
+    private final Map<String, Mapping> mappingsByPath;
+    private final List<FieldMapping> fields = new ArrayList<>();
+    private final List<SortKey> sortKeys;
+    private final Analyzer analyzer = new FieldAnalyzer();
+
+    private Schema(Layout layout) {
+        ObjectNode settings = Layouts.parseObject(layout.settingsJson());
+        try {
+            analyzers =
+                    new Analyzers(settings.has("analysis") ? settings.get("analysis") : Json.MAPPER.createObjectNode());
+        } catch (IllegalArgumentException e) {
+            throw ApiException.illegalArgument("invalid [analysis] settings: " + e.getMessage());
+        }
+        MappingParser parser = new MappingParser(analyzers);
+        root = parser.parseRoot(Layouts.renderMappings(layout));
+        mappingsByPath = new HashMap<>(parser.getMappingsByPath());
+        for (Mapping mapping : parser.getMappingsByPath().values()) {
+            if (mapping instanceof FieldMapping field) {
+                fields.add(field);
+            }
+        }
+        sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
+    }
+
+    /** Returns the cached schema of {@code layout}. */
+    public static Schema of(Layout layout) {
+        return CACHE.get(layout);
+    }
+
+    /** Checks that {@code source} is one UTF-8 JSON object that {@link #createDocument} accepts. */
+    public void validateSource(String id, byte[] source, int maxDepth) {
+        SourceParser.parseSource(root, id, source, maxDepth, null);
+    }
+
+    /** Returns the Lucene document of {@code put}, whose source has passed validation under some schema. */
+    public List<IndexableField> createDocument(Put put) {
+        List<IndexableField> document = StoredDocuments.createUnindexedDocument(put);
+        SourceParser.parseSource(root, put.id(), put.source(), Integer.MAX_VALUE, document);
+        return document;
+    }
+
+    /** Returns the analyzer for an {@code IndexWriter}. It is shared, so the caller does not close it. */
+    public Analyzer getAnalyzer() {
+        return analyzer;
+    }
+
+    public Analyzers getAnalyzers() {
+        return analyzers;
+    }
+
+    /**
+     * Returns the order of the documents in every segment: the configured keys, then {@code _seq_no}. It is total and
+     * the same on every replica, and searches break ties by it.
+     */
+    public Sort getIndexSort() {
+        List<SortField> sortFields = new ArrayList<>();
+        sortKeys.forEach(key -> sortFields.add(key.createSortField()));
+        sortFields.add(new SortField(StoredDocuments.SEQ_NO_FIELD, SortField.Type.LONG));
+        return new Sort(sortFields.toArray(SortField[]::new));
+    }
+
+    /** Returns the configured keys of the index sort. */
+    public List<SortKey> getSortKeys() {
+        return sortKeys;
+    }
+
+    /** Returns all fields and multi-fields, in name order. */
+    public List<FieldMapping> getFields() {
+        return Collections.unmodifiableList(fields);
+    }
+
+    public @Nullable Mapping findMapping(String path) {
+        return mappingsByPath.get(path);
+    }
+
+    /**
+     * Resolves a field that a search names. Returns null for an object, and for an unmapped field under an explicit
+     * {@code dynamic}; throws for any other unmapped field.
+     */
+    public @Nullable FieldMapping resolveField(String path) {
+        Mapping mapping = mappingsByPath.get(path);
+        if (mapping != null) {
+            return mapping instanceof FieldMapping field ? field : null;
+        }
+        ObjectMapping parent = root;
+        for (String name : path.split("\\.", -1)) {
+            if (!(parent.properties().get(name) instanceof ObjectMapping child)) {
+                break;
+            }
+            parent = child;
+        }
+        if (parent.dynamic() == ObjectMapping.Dynamic.UNSPECIFIED || MappingParser.METADATA_FIELDS.contains(path)) {
+            throw new ApiException(
+                    400,
+                    "query_shard_exception",
+                    "field [" + path + "] is not in the mapping, so it is not indexed; add it with a rebuild");
+        }
+        return null;
+    }
+
+    private static List<SortKey> parseSortKeys(JsonNode sort, Map<String, Mapping> mappingsByPath) {
+        JsonObjectReader reader = new JsonObjectReader(sort, "index.sort", "illegal_argument_exception");
+        List<String> names = reader.listStrings("field");
+        List<SortKey> keys = new ArrayList<>();
+        for (int i = 0; i < names.size(); i++) {
+            if (!(mappingsByPath.get(names.get(i)) instanceof FieldMapping field)) {
+                throw reader.createError("names the unmapped field [" + names.get(i) + "]");
+            }
+            boolean descending = getSortOption(reader, "order", i, "asc", "desc", false);
+            boolean selectMaximum = getSortOption(reader, "mode", i, "min", "max", descending);
+            boolean missingFirst = getSortOption(reader, "missing", i, "_last", "_first", false);
+            keys.add(new SortKey(field, descending, selectMaximum, missingFirst == descending));
+        }
+        reader.rejectUnreadKeys();
+        return List.copyOf(keys);
+    }
+
+    private static boolean getSortOption(
+            JsonObjectReader sort,
+            String key,
+            int fieldIndex,
+            String falseValue,
+            String trueValue,
+            boolean defaultValue) {
+        List<String> values = sort.listStrings(key);
+        if (values.isEmpty()) {
+            return defaultValue;
+        }
+        if (values.size() != sort.listNodes("field").size()
+                || !List.of(falseValue, trueValue).containsAll(values)) {
+            throw sort.createError(
+                    "[" + key + "] must be " + falseValue + " or " + trueValue + " for each [field], got " + values);
+        }
+        return values.get(fieldIndex).equals(trueValue);
+    }
+
+    /** Delegates to the index analyzer of each text field. */
+    private final class FieldAnalyzer extends DelegatingAnalyzerWrapper {
+        FieldAnalyzer() {
+            super(PER_FIELD_REUSE_STRATEGY);
+        }
+
+        @Override
+        protected Analyzer getWrappedAnalyzer(String fieldName) {
+            return mappingsByPath.get(fieldName) instanceof TextMapping text
+                    ? text.getIndexAnalyzer()
+                    : analyzers.getAnalyzer("keyword");
+        }
+
+        @Override
+        public int getPositionIncrementGap(String fieldName) {
+            return mappingsByPath.get(fieldName) instanceof TextMapping text ? text.getPositionGap() : 0;
+        }
+    }
+}

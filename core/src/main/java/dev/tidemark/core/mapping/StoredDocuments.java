@@ -1,0 +1,174 @@
+package dev.tidemark.core.mapping;
+
+import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.record.HashRange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.document.BinaryDocValuesField;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The three Lucene fields that hold a {@link Put}, and a reader of them in one segment. An instance is not thread-safe.
+ *
+ * <ul>
+ *   <li>{@code _id}: one term, the big-endian id hash followed by the id. Term order is therefore the key order of the
+ *       home store, and a hash range is a term range.
+ *   <li>{@code _seq_no}: numeric doc values.
+ *   <li>{@code _source}: binary doc values with the format version, the document version, the id and the source, so
+ *       that a hit costs one uncompressed read.
+ * </ul>
+ */
+public final class StoredDocuments {
+    public static final String ID_FIELD = "_id";
+    public static final String SEQ_NO_FIELD = "_seq_no";
+    private static final String SOURCE_FIELD = "_source";
+    private static final byte FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
+
+    private final LeafReader reader;
+    private @Nullable TermsEnum idTerms;
+    private @Nullable NumericDocValues seqNos;
+    private @Nullable BinaryDocValues sources;
+
+    public StoredDocuments(LeafReader reader) {
+        this.reader = reader;
+    }
+
+    /** Returns a mutable document that can be read by id and backfilled, but has no mapped field. */
+    public static List<IndexableField> createUnindexedDocument(Put put) {
+        BytesRef idTerm = createIdTerm(put.id()).bytes();
+        int idLength = idTerm.length - Integer.BYTES;
+        ByteBuffer stored = ByteBuffer.allocate(HEADER_BYTES + idLength + put.source().length)
+                .put(FORMAT_VERSION)
+                .putLong(put.version())
+                .putInt(idLength)
+                .put(idTerm.bytes, idTerm.offset + Integer.BYTES, idLength)
+                .put(put.source());
+        List<IndexableField> document = new ArrayList<>(16);
+        document.add(new StringField(ID_FIELD, idTerm, Field.Store.NO));
+        document.add(new NumericDocValuesField(SEQ_NO_FIELD, put.seqNo()));
+        document.add(new BinaryDocValuesField(SOURCE_FIELD, new BytesRef(stored.array())));
+        return document;
+    }
+
+    public static Term createIdTerm(String id) {
+        BytesRef idBytes = new BytesRef(id);
+        ByteBuffer term = ByteBuffer.allocate(Integer.BYTES + idBytes.length)
+                .putInt((int) HashRange.hashId(id))
+                .put(idBytes.bytes, 0, idBytes.length);
+        return new Term(ID_FIELD, new BytesRef(term.array()));
+    }
+
+    /** Returns the lower bound of the id terms with {@code hash}, which is less than {@link HashRange#HASH_COUNT}. */
+    public static BytesRef encodeHash(long hash) {
+        return new BytesRef(
+                ByteBuffer.allocate(Integer.BYTES).putInt((int) hash).array());
+    }
+
+    public static long decodeHash(BytesRef idTerm) {
+        return Integer.toUnsignedLong(ByteBuffer.wrap(idTerm.bytes).getInt(idTerm.offset));
+    }
+
+    public static String decodeId(BytesRef idTerm) {
+        return new String(
+                idTerm.bytes, idTerm.offset + Integer.BYTES, idTerm.length - Integer.BYTES, StandardCharsets.UTF_8);
+    }
+
+    public static Query createHashQuery(HashRange range) {
+        if (range.getWidth() == 0) {
+            return new MatchNoDocsQuery("empty hash range");
+        }
+        BytesRef end = range.end() == HashRange.HASH_COUNT ? null : encodeHash(range.end());
+        return new TermRangeQuery(ID_FIELD, encodeHash(range.start()), end, true, false);
+    }
+
+    /** Returns the live document {@code id} of {@code reader}, or null. */
+    public static @Nullable Put findDocument(IndexReader reader, long indexId, String id) throws IOException {
+        BytesRef idTerm = createIdTerm(id).bytes();
+        for (LeafReaderContext leaf : reader.leaves()) {
+            StoredDocuments documents = new StoredDocuments(leaf.reader());
+            int docId = documents.findDocId(idTerm);
+            if (docId >= 0) {
+                return documents.readPut(docId, indexId);
+            }
+        }
+        return null;
+    }
+
+    /** Returns the doc id of the live document {@code id} in this segment, or -1. */
+    public int findDocId(String id) throws IOException {
+        return findDocId(createIdTerm(id).bytes());
+    }
+
+    public int findDocId(BytesRef idTerm) throws IOException {
+        if (idTerms == null) {
+            idTerms = Terms.getTerms(reader, ID_FIELD).iterator();
+        }
+        if (idTerms.seekExact(idTerm)) {
+            Bits liveDocs = reader.getLiveDocs();
+            PostingsEnum postings = idTerms.postings(null, PostingsEnum.NONE);
+            while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+                if (liveDocs == null || liveDocs.get(postings.docID())) {
+                    return postings.docID();
+                }
+            }
+        }
+        return -1;
+    }
+
+    /** Reads documents in any order; ascending order is the fastest. */
+    public long readSeqNo(int docId) throws IOException {
+        if (seqNos == null || seqNos.docID() > docId) {
+            seqNos = DocValues.getNumeric(reader, SEQ_NO_FIELD);
+        }
+        if (!seqNos.advanceExact(docId)) {
+            throw new CorruptIndexException("document " + docId + " has no " + SEQ_NO_FIELD, reader.toString());
+        }
+        return seqNos.longValue();
+    }
+
+    /** Reads documents in any order; ascending order is the fastest. */
+    public Put readPut(int docId, long indexId) throws IOException {
+        if (sources == null || sources.docID() > docId) {
+            sources = DocValues.getBinary(reader, SOURCE_FIELD);
+        }
+        BytesRef value = sources.advanceExact(docId) ? sources.binaryValue() : new BytesRef();
+        ByteBuffer stored = ByteBuffer.wrap(value.bytes, value.offset, value.length);
+        if (value.length < HEADER_BYTES || stored.get() != FORMAT_VERSION) {
+            throw new CorruptIndexException("document " + docId + " has no valid " + SOURCE_FIELD, reader.toString());
+        }
+        long version = stored.getLong();
+        int idLength = stored.getInt();
+        if (idLength < 0 || idLength > stored.remaining()) {
+            throw new CorruptIndexException("document " + docId + " has id length " + idLength, reader.toString());
+        }
+        String id = new String(value.bytes, stored.position(), idLength, StandardCharsets.UTF_8);
+        byte[] source = Arrays.copyOfRange(value.bytes, stored.position() + idLength, stored.limit());
+        return new Put(readSeqNo(docId), indexId, id, version, source);
+    }
+}
