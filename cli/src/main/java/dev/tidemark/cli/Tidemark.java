@@ -26,6 +26,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
         scope = ScopeType.INHERIT,
         usageHelpWidth = 110,
         subcommands = {
+            NodeCommand.class,
+            LocalCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Tidemark {

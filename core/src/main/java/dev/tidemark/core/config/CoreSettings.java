@@ -4,6 +4,9 @@ import java.time.Duration;
 
 /** The settings that more than one module reads. Every other setting is in its module's settings class. */
 public final class CoreSettings {
+    /** The address on which nodes listen, such as 0.0.0.0. If empty, each listens on its own {@code host} only. */
+    public static final Setting<String> BIND_HOST = new Setting<>("network.bind_host", "", String::strip);
+
     public static final Setting<Duration> STALE_AFTER = Setting.ofDuration("stale_after", "60s");
     public static final Setting<Duration> FRESHNESS_TIMEOUT = Setting.ofDuration("freshness_timeout", "1s");
     public static final Setting<Duration> TICK_INTERVAL = Setting.ofDuration("tick_interval", "100ms");

@@ -22,6 +22,12 @@ public record NodeSpec(
         int httpPort,
         Map<String, Integer> proxyPorts) {
 
+    /** Returns the address on which the node listens. */
+    public String resolveBindHost(Settings settings) {
+        String bindHost = settings.get(CoreSettings.BIND_HOST);
+        return bindHost.isEmpty() ? host : bindHost;
+    }
+
     public boolean hasRole(Role role) {
         return roles.contains(role);
     }

@@ -1,0 +1,61 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.core.runtime.FileDisk;
+import dev.tidemark.core.runtime.StateFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+
+/** A node's data directory, locked against other processes for as long as it is open. */
+final class DataDirectory implements AutoCloseable {
+    private static final int FORMAT_VERSION = 1;
+
+    /** The node that owns a data directory. */
+    record Owner(String clusterId, String nodeName) {
+        @Override
+        public String toString() {
+            return "node [" + nodeName + "] of cluster [" + clusterId + "]";
+        }
+    }
+
+    private final FileChannel lockFile;
+
+    private DataDirectory(FileChannel lockFile) {
+        this.lockFile = lockFile;
+    }
+
+    /** Creates the directory if necessary. Refuses one that is in use, or that another node has used. */
+    static DataDirectory open(Path path, Owner owner) throws IOException {
+        if (Files.exists(path) && !Files.isDirectory(path)) {
+            throw new IllegalArgumentException("data directory " + path + " is not a directory");
+        }
+        FileDisk disk = new FileDisk(path);
+        FileChannel lockFile =
+                FileChannel.open(path.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (lockFile.tryLock() == null) {
+                throw new IllegalStateException("data directory " + path + " is in use by another process");
+            }
+            StateFile<Owner> ownerFile = new StateFile<>(disk, "node.owner", FORMAT_VERSION, Owner.class);
+            Optional<Owner> recordedOwner = ownerFile.readValue();
+            if (recordedOwner.isEmpty()) {
+                ownerFile.writeValue(owner);
+            } else if (!recordedOwner.get().equals(owner)) {
+                throw new IllegalStateException(
+                        "data directory " + path + " belongs to " + recordedOwner.get() + ", not to " + owner);
+            }
+            return new DataDirectory(lockFile);
+        } catch (IOException | RuntimeException e) {
+            lockFile.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+    }
+}

@@ -1,0 +1,15 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.channel.ChannelSettings;
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.SettingRegistry;
+import dev.tidemark.transport.TransportSettings;
+import java.util.List;
+
+/** The settings of every module. */
+final class KnownSettings {
+    static final SettingRegistry REGISTRY =
+            new SettingRegistry(List.of(CoreSettings.class, TransportSettings.class, ChannelSettings.class));
+
+    private KnownSettings() {}
+}

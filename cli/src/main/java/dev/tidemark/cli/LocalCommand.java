@@ -1,0 +1,103 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.core.config.Units;
+import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.rig.local.LocalClusterOptions;
+import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.rig.wan.WanCommand;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "local", description = "Runs a cluster of separate processes on this machine, and injects faults.")
+final class LocalCommand {
+    /** The option that every subcommand has. */
+    static final class DirectoryOption {
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's directory.")
+        Path path;
+
+        LocalCluster attachCluster() {
+            return LocalCluster.attach(path);
+        }
+    }
+
+    @Spec
+    CommandSpec commandSpec;
+
+    @Command(name = "up", description = "Starts the cluster, waits until it is green, and writes DIR/endpoints.json.")
+    void startCluster(@Mixin DirectoryOption directory, @Mixin LocalClusterOptions options) {
+        LocalClusterSpec spec = options.toSpecBuilder().stopsWithParent(false).build();
+        spec.settings().forEach(KnownSettings.REGISTRY::validateValue);
+        LocalCluster cluster = LocalCluster.start(directory.path, spec);
+        PrintWriter output = commandSpec.commandLine().getOut();
+        cluster.getEndpoints()
+                .regions()
+                .forEach((name, region) -> output.printf("%-8s %4d ms  %s%n", name, region.rttMs(), region.gateways()));
+        output.println("Ready. The endpoints are in " + cluster.getDirectory().resolve("endpoints.json"));
+    }
+
+    @Command(name = "down", description = "Stops every process. The data and the logs remain.")
+    void stopCluster(@Mixin DirectoryOption directory) {
+        directory.attachCluster().close();
+    }
+
+    @Command(name = "cut", description = "Silently cuts REGION off, or only its link to OTHER.")
+    void cutLinks(
+            @Mixin DirectoryOption directory,
+            @Parameters(index = "0", paramLabel = "REGION") String region,
+            @Parameters(index = "1", paramLabel = "OTHER", defaultValue = WanCommand.ANY_REGION) String otherRegion,
+            @Option(names = "--one-way", description = "Cuts only what REGION sends.") boolean oneWay) {
+        if (oneWay) {
+            directory.attachCluster().cutOneWay(region, otherRegion);
+        } else {
+            directory.attachCluster().cutLink(region, otherRegion);
+        }
+    }
+
+    @Command(name = "heal", description = "Ends every cut.")
+    void healLinks(@Mixin DirectoryOption directory) {
+        directory.attachCluster().heal();
+    }
+
+    @Command(name = "limit", description = "Changes the cap of every link of REGION, or only of its link to OTHER.")
+    void limitLinks(
+            @Mixin DirectoryOption directory,
+            @Parameters(index = "0", paramLabel = "REGION") String region,
+            @Parameters(index = "1", paramLabel = "OTHER", defaultValue = WanCommand.ANY_REGION) String otherRegion,
+            @Option(
+                            names = "--bandwidth",
+                            required = true,
+                            paramLabel = "RATE",
+                            description = "Such as 50mbit; 0 for no cap.")
+                    String bandwidth) {
+        directory.attachCluster().limitLink(region, otherRegion, Units.parseBitsPerSecond(bandwidth));
+    }
+
+    @Command(name = "kill", description = "Ends a node with SIGKILL.")
+    void killNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE") String node) {
+        directory.attachCluster().killNode(node);
+    }
+
+    @Command(name = "pause", description = "Pauses a node with SIGSTOP.")
+    void pauseNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE") String node) {
+        directory.attachCluster().pauseNode(node);
+    }
+
+    @Command(name = "resume", description = "Resumes a paused node.")
+    void resumeNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE") String node) {
+        directory.attachCluster().resumeNode(node);
+    }
+
+    @Command(name = "start", description = "Starts a node that is not running, on its old ports.")
+    void startNode(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "NODE") String node,
+            @Option(names = "--wipe", description = "Deletes the node's data first.") boolean wipe) {
+        directory.attachCluster().startNode(node, wipe);
+    }
+}

@@ -1,0 +1,95 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.ClusterConfig;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.netty.NettyTransport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Deque;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The roles of one node, and what they share: the data directory, the transport, the membership and the metrics. */
+final class Node implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+    /** The resource that was opened last is first. */
+    private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+
+    /** Starts the node's roles, each in its own subdirectory, and returns without waiting for other nodes. */
+    void start(ClusterConfig config, NodeSpec spec, Path dataDirectory) throws IOException {
+        resources.push(DataDirectory.open(dataDirectory, new DataDirectory.Owner(config.clusterId(), spec.name())));
+        MeterRegistry metrics = createMeterRegistry();
+        Membership membership = new Membership(config.topology());
+        NettyTransport transport = NettyTransport.start(
+                new NettyTransport.Identity(config.clusterId(), spec), membership, config.settings(), metrics);
+        resources.push(transport);
+        for (Role role : spec.roles().stream().sorted().toList()) {
+            ThreadEventLoop loop = new ThreadEventLoop(role.toString());
+            resources.push(loop);
+            // Epoch and member ids come from this generator, so two processes must not share a seed.
+            SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+            RoleContext context = new RoleContext(
+                    spec, membership, config.settings(), transport.getEndpoint(role), loop, random, metrics);
+            resources.push(startRole(role, context, dataDirectory.resolve(role.toString())));
+        }
+        LOGGER.info("Node [{}] of region [{}] started with roles {}", spec.name(), spec.region(), spec.roles());
+    }
+
+    @Override
+    public void close() {
+        for (AutoCloseable resource = resources.poll(); resource != null; resource = resources.poll()) {
+            try {
+                resource.close();
+            } catch (Exception e) {
+                LOGGER.warn("Cannot close {}", resource.getClass().getSimpleName(), e);
+            }
+        }
+    }
+
+    private static AutoCloseable startRole(Role role, RoleContext context, Path directory) {
+        return switch (role) {
+            case LOG -> rejectRole(context, directory);
+            case RELAY -> rejectRole(context, directory);
+            case INDEX -> rejectRole(context, directory);
+            case GATEWAY -> rejectRole(context, directory);
+        };
+    }
+
+    private static AutoCloseable rejectRole(RoleContext context, Path directory) {
+        LOGGER.warn(
+                "This build does not have the role {} for {}",
+                context.endpoint().getAddress(),
+                directory);
+        return () -> {};
+    }
+
+    private MeterRegistry createMeterRegistry() {
+        MeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        JvmGcMetrics gcMetrics = new JvmGcMetrics();
+        resources.push(gcMetrics);
+        gcMetrics.bindTo(registry);
+        new JvmMemoryMetrics().bindTo(registry);
+        new JvmThreadMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        new FileDescriptorMetrics().bindTo(registry);
+        new UptimeMetrics().bindTo(registry);
+        return registry;
+    }
+}

@@ -1,0 +1,58 @@
+package dev.tidemark.core.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+
+/** The contents of {@code cluster.yaml}, which every node of a cluster reads. */
+public record ClusterConfig(String clusterId, Topology topology, Settings settings) {
+    /**
+     * Throws {@link IllegalArgumentException}, with the key and the line, if the file is invalid.
+     *
+     * @param settingValidator throws {@link IllegalArgumentException} for a key and value that it does not accept
+     */
+    public static ClusterConfig readFile(Path file, BiConsumer<String, String> settingValidator) throws IOException {
+        return ClusterConfigParser.parseConfig(
+                YamlValue.parseDocument(file.toString(), Files.readString(file)), settingValidator);
+    }
+
+    public String toYaml() {
+        Map<String, Object> root = new LinkedHashMap<>();
+        root.put("cluster_id", clusterId);
+        root.put("home", topology.homeRegion());
+        root.put(
+                "nodes",
+                topology.nodes().stream().map(ClusterConfig::describeNode).toList());
+        root.put("settings", new TreeMap<>(settings.values()));
+        return YAMLMapper.builder()
+                .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
+                .enable(YAMLWriteFeature.MINIMIZE_QUOTES)
+                .build()
+                .writeValueAsString(root);
+    }
+
+    private static Map<String, Object> describeNode(NodeSpec node) {
+        Map<String, Object> entries = new LinkedHashMap<>();
+        entries.put("name", node.name());
+        entries.put("region", node.region());
+        entries.put("roles", node.roles());
+        entries.put("host", node.host());
+        entries.put("port", node.port());
+        if (node.hasRole(Role.LOG)) {
+            entries.put("raft_port", node.raftPort());
+        }
+        if (node.hasRole(Role.GATEWAY)) {
+            entries.put("http_port", node.httpPort());
+        }
+        if (!node.proxyPorts().isEmpty()) {
+            entries.put("proxy_ports", new TreeMap<>(node.proxyPorts()));
+        }
+        return entries;
+    }
+}

@@ -1,0 +1,179 @@
+package dev.tidemark.core.config;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/** Parses and validates {@code cluster.yaml}. */
+final class ClusterConfigParser {
+    private static final int DEFAULT_HTTP_PORT = 9200;
+    private static final int DEFAULT_TRANSPORT_PORT = 9300;
+    private static final int DEFAULT_RAFT_PORT = 9400;
+
+    private ClusterConfigParser() {}
+
+    static ClusterConfig parseConfig(YamlValue root, BiConsumer<String, String> settingValidator) {
+        root.rejectUnknownKeys(List.of("cluster_id", "home", "nodes", "settings"));
+        String clusterId = root.getEntry("cluster_id").parseScalar(ClusterConfigParser::parseName);
+        Topology topology = parseTopology(root.getEntry("home"), root.getEntry("nodes"));
+        Map<String, String> settings = new TreeMap<>();
+        root.findEntry("settings").ifPresent(value -> collectSettings(value, "", settingValidator, settings));
+        return new ClusterConfig(clusterId, topology, new Settings(settings));
+    }
+
+    /** Nested mappings and dotted keys are equivalent. */
+    private static void collectSettings(
+            YamlValue mapping, String prefix, BiConsumer<String, String> validator, Map<String, String> settings) {
+        mapping.listEntries().forEach((name, value) -> {
+            String key = prefix + name;
+            if (value.isMapping()) {
+                collectSettings(value, key + ".", validator, settings);
+                return;
+            }
+            String text = value.parseScalar(scalar -> {
+                validator.accept(key, scalar);
+                return scalar;
+            });
+            if (settings.put(key, text) != null) {
+                throw value.createError("duplicate key");
+            }
+        });
+    }
+
+    private static Topology parseTopology(YamlValue home, YamlValue nodeList) {
+        String homeRegion = home.parseScalar(ClusterConfigParser::parseName);
+        List<NodeSpec> nodes = new ArrayList<>();
+        Map<String, String> ownersByAddress = new HashMap<>();
+        for (YamlValue item : nodeList.listItems()) {
+            NodeSpec node = parseNode(item);
+            if (nodes.stream().anyMatch(other -> other.name().equals(node.name()))) {
+                throw item.getEntry("name").createError("duplicate node name [" + node.name() + "]");
+            }
+            claimAddresses(item, node, ownersByAddress);
+            nodes.add(node);
+        }
+        Topology topology = new Topology(homeRegion, List.copyOf(nodes));
+        if (!topology.listRegions().contains(homeRegion)) {
+            throw home.createError("no node is in region [" + homeRegion + "]; regions: " + topology.listRegions());
+        }
+        validateRoles(nodeList, topology);
+        return topology;
+    }
+
+    private static void claimAddresses(YamlValue item, NodeSpec node, Map<String, String> ownersByAddress) {
+        List<Integer> ports = new ArrayList<>(List.of(node.port(), node.raftPort(), node.httpPort()));
+        ports.addAll(node.proxyPorts().values());
+        for (int port : ports) {
+            String address = node.host() + ":" + port;
+            String owner = port == 0 ? null : ownersByAddress.putIfAbsent(address, node.name());
+            if (owner != null) {
+                throw item.createError("address [" + address + "] is already used by node [" + owner + "]");
+            }
+        }
+    }
+
+    private static void validateRoles(YamlValue nodeList, Topology topology) {
+        List<YamlValue> items = nodeList.listItems();
+        for (int i = 0; i < items.size(); i++) {
+            NodeSpec node = topology.nodes().get(i);
+            if (node.hasRole(Role.LOG) && !node.region().equals(topology.homeRegion())) {
+                throw items.get(i)
+                        .getEntry("roles")
+                        .createError("a log node must be in the home region [" + topology.homeRegion() + "]");
+            }
+        }
+        int logNodeCount = topology.listLogNodes().size();
+        if (logNodeCount != 3 && logNodeCount != 5) {
+            throw nodeList.createError("expected 3 or 5 nodes with role [log], found " + logNodeCount);
+        }
+        for (String region : topology.listRegions()) {
+            for (Role role : List.of(Role.RELAY, Role.INDEX, Role.GATEWAY)) {
+                int minimum = role == Role.RELAY ? Topology.VOTING_RELAY_COUNT : 1;
+                int count = topology.listNodes(region, role).size();
+                if (count < minimum) {
+                    throw nodeList.createError("expected at least " + minimum + " with role [" + role + "] in region ["
+                            + region + "], found " + count);
+                }
+            }
+        }
+    }
+
+    private static NodeSpec parseNode(YamlValue item) {
+        item.rejectUnknownKeys(
+                List.of("name", "region", "roles", "host", "port", "raft_port", "http_port", "proxy_ports"));
+        List<Role> roles = item.getEntry("roles").listItems().stream()
+                .map(role -> role.parseScalar(ClusterConfigParser::parseRole))
+                .distinct()
+                .toList();
+        if (roles.isEmpty()) {
+            throw item.getEntry("roles").createError("expected at least one role");
+        }
+        Map<String, Integer> proxyPorts = new TreeMap<>();
+        item.findEntry("proxy_ports")
+                .map(YamlValue::listEntries)
+                .orElse(Map.of())
+                .forEach((region, port) -> proxyPorts.put(region, port.parseScalar(ClusterConfigParser::parsePort)));
+        return new NodeSpec(
+                item.getEntry("name").parseScalar(ClusterConfigParser::parseName),
+                item.getEntry("region").parseScalar(ClusterConfigParser::parseName),
+                roles,
+                item.getEntry("host").parseScalar(ClusterConfigParser::parseHost),
+                readPort(item.findEntry("port"), DEFAULT_TRANSPORT_PORT),
+                readRolePort(item.findEntry("raft_port"), roles, Role.LOG, DEFAULT_RAFT_PORT),
+                readRolePort(item.findEntry("http_port"), roles, Role.GATEWAY, DEFAULT_HTTP_PORT),
+                proxyPorts);
+    }
+
+    private static int readRolePort(Optional<YamlValue> value, List<Role> roles, Role role, int defaultPort) {
+        if (roles.contains(role)) {
+            return readPort(value, defaultPort);
+        }
+        if (value.isPresent()) {
+            throw value.get().createError("only a node with role [" + role + "] has this port");
+        }
+        return 0;
+    }
+
+    private static int readPort(Optional<YamlValue> value, int defaultPort) {
+        return value.map(port -> port.parseScalar(ClusterConfigParser::parsePort))
+                .orElse(defaultPort);
+    }
+
+    private static int parsePort(String text) {
+        int port = text.matches("\\d{1,5}") ? Integer.parseInt(text) : 0;
+        if (port < 1 || port > 65_535) {
+            throw new IllegalArgumentException("expected a port from 1 to 65535, got [" + text + "]");
+        }
+        return port;
+    }
+
+    private static String parseName(String text) {
+        if (!text.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
+            throw new IllegalArgumentException("expected 1 to 64 letters, digits, '.', '_' or '-', "
+                    + "starting with a letter or digit, got [" + text + "]");
+        }
+        return text;
+    }
+
+    private static String parseHost(String text) {
+        boolean wellFormed = text.matches("[A-Za-z0-9._-]{1,253}|[0-9A-Fa-f]*(:[0-9A-Fa-f.]*){2,7}");
+        if (!wellFormed || text.equals("0.0.0.0") || text.equals("::")) {
+            throw new IllegalArgumentException(
+                    "expected the host name or IP address at which other nodes reach this one, got [" + text + "]");
+        }
+        return text;
+    }
+
+    private static Role parseRole(String text) {
+        return Arrays.stream(Role.values())
+                .filter(role -> role.toString().equals(text))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "expected one of " + Arrays.toString(Role.values()) + ", got [" + text + "]"));
+    }
+}

@@ -1,0 +1,148 @@
+package dev.tidemark.rig.local;
+
+import dev.tidemark.core.config.ClusterConfig;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.rig.local.ClusterDirectory.State;
+import dev.tidemark.transport.TransportSettings;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** Writes the configuration of a local cluster and starts its processes. The caller holds the directory's lock. */
+final class ClusterLauncher {
+    private static final String NODE_MAIN_CLASS = "dev.tidemark.cli.Tidemark";
+    private static final Duration EMULATOR_START_TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_EMULATOR_ATTEMPTS = 3;
+    private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+    /** On this many cores or fewer, the processes mostly wait for each other's CPU time. */
+    private static final int SMALL_MACHINE_CORE_COUNT = 4;
+
+    private static final List<String> COMMON_JAVA_OPTIONS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+PerfDisableSharedMem",
+            "-XX:ActiveProcessorCount=" + Math.max(2, CORE_COUNT / 4));
+
+    private ClusterLauncher() {}
+
+    /** Starts a new cluster, or again the stopped one of the same shape that is in {@code directory}. */
+    static void launchCluster(ClusterDirectory directory, LocalClusterSpec spec) {
+        Optional<State> previous = directory.findState();
+        if (previous.isEmpty() && Files.exists(directory.getConfigFile())) {
+            throw new IllegalArgumentException(
+                    directory.getConfigFile() + " exists and is not that of a local cluster");
+        }
+        // The catalog has the ports of a cluster that has run before.
+        Optional<State> stored =
+                previous.filter(_ -> Files.exists(directory.root().resolve("data")));
+        String clusterId = stored.map(State::clusterId).orElseGet(() -> "local-" + UUID.randomUUID());
+        List<Integer> basePorts =
+                stored.map(state -> List.of(state.wan().controlPort())).orElseGet(ClusterLayout::listBasePorts);
+        String failure = "its ports are in use";
+        int attemptCount = 0;
+        for (int i = 0; i < basePorts.size() && attemptCount < MAX_EMULATOR_ATTEMPTS; i++) {
+            ClusterLayout layout = new ClusterLayout(spec, basePorts.get(i));
+            if (stored.isPresent() && !stored.get().topology().equals(layout.getTopology())) {
+                throw new IllegalArgumentException(directory.root() + " has the data of a cluster with other regions "
+                        + "or nodes; use the same options as before, or another directory");
+            }
+            if (layout.arePortsFree()) {
+                attemptCount++;
+                directory.writeState(
+                        new State(clusterId, layout.getTopology(), layout.createWanSpec(), listNodeOptions(spec)));
+                ClusterProcess emulator = launchEmulator(directory, spec);
+                if (emulator.isRunning()) {
+                    writeConfig(directory, new ClusterConfig(clusterId, layout.getTopology(), createSettings(spec)));
+                    layout.getTopology().nodes().forEach(node -> launchNode(directory, node.name()));
+                    return;
+                }
+                failure = "the WAN emulator did not start. " + emulator.describeLog();
+            }
+        }
+        throw new IllegalStateException("cannot start the cluster in " + directory.root() + ": " + failure);
+    }
+
+    static ClusterProcess launchNode(ClusterDirectory directory, String name) {
+        List<String> arguments = new ArrayList<>(directory.readState().javaOptions());
+        arguments.addAll(List.of(NODE_MAIN_CLASS, "node", "--name", name));
+        arguments.addAll(List.of("--config", directory.getConfigFile().toString()));
+        arguments.addAll(List.of("--data-dir", directory.getDataDirectory(name).toString()));
+        return launchProcess(directory, name, arguments);
+    }
+
+    /** The process has ended on return if it could not bind its ports, as when another cluster took them first. */
+    private static ClusterProcess launchEmulator(ClusterDirectory directory, LocalClusterSpec spec) {
+        List<String> arguments = new ArrayList<>(COMMON_JAVA_OPTIONS);
+        arguments.addAll(
+                List.of("-Xmx256m", "-XX:MaxDirectMemorySize=4g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+        arguments.addAll(List.of(WanProcess.class.getName(), directory.root().toString()));
+        if (spec.stopsWithParent()) {
+            arguments.add(Long.toString(ProcessHandle.current().pid()));
+        }
+        File readyFile = WanProcess.getReadyFile(directory).toFile();
+        readyFile.delete();
+        ClusterProcess emulator = launchProcess(directory, WanProcess.NAME, arguments);
+        if (!ClusterProcess.waitUntil(EMULATOR_START_TIMEOUT, () -> readyFile.delete() || !emulator.isRunning())) {
+            throw new IllegalStateException("the WAN emulator did not start. " + emulator.describeLog());
+        }
+        return emulator;
+    }
+
+    private static ClusterProcess launchProcess(ClusterDirectory directory, String name, List<String> javaArguments) {
+        State state = directory.readState();
+        ClusterProcess process =
+                ClusterProcess.startProcess(state.clusterId(), name, javaArguments, directory.getLogFile(name));
+        try {
+            directory.writeState(state.withPid(name, process.pid()));
+        } catch (RuntimeException e) {
+            process.sendKill();
+            throw e;
+        }
+        return process;
+    }
+
+    private static List<String> listNodeOptions(LocalClusterSpec spec) {
+        List<String> options = new ArrayList<>(COMMON_JAVA_OPTIONS);
+        options.addAll(List.of("-Xmx" + spec.heap(), "-XX:+UseCompactObjectHeaders"));
+        // The optimizing compiler of 15 JVMs would take a small machine's CPU for minutes.
+        options.addAll(
+                CORE_COUNT <= SMALL_MACHINE_CORE_COUNT
+                        ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+                        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30"));
+        String userOptions =
+                System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
+        if (!userOptions.isEmpty()) {
+            options.addAll(List.of(userOptions.split("\\s+")));
+        }
+        return options;
+    }
+
+    private static Settings createSettings(LocalClusterSpec spec) {
+        Map<String, String> values = new TreeMap<>();
+        if (CORE_COUNT <= SMALL_MACHINE_CORE_COUNT) {
+            // A healthy process can wait longer for a core than the default timeouts.
+            values.put(TransportSettings.HEARTBEAT_TIMEOUT.key(), "750ms");
+            values.put(TransportSettings.WAN_HEARTBEAT_TIMEOUT.key(), "1s");
+        }
+        values.putAll(spec.settings());
+        return new Settings(values);
+    }
+
+    private static void writeConfig(ClusterDirectory directory, ClusterConfig config) {
+        try {
+            Files.writeString(directory.getConfigFile(), config.toYaml());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + directory.getConfigFile() + ": " + e, e);
+        }
+    }
+}

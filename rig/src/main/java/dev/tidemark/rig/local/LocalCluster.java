@@ -1,0 +1,300 @@
+package dev.tidemark.rig.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.rig.local.ClusterDirectory.State;
+import dev.tidemark.rig.wan.WanCommand;
+import dev.tidemark.rig.wan.WanCommand.Action;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * A cluster of separate processes on this machine, whose regions are connected through a WAN emulator. Its state is in
+ * its directory, so any number of processes can control it. Thread-safe.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(4);
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
+    private static final int HEALTH_TIMEOUT_MILLIS = 5_000;
+
+    private final ClusterDirectory directory;
+
+    private LocalCluster(Path directory) {
+        this.directory = new ClusterDirectory(directory);
+    }
+
+    /**
+     * Starts a cluster, with the data that {@code directory} has from an earlier run, and returns once every gateway
+     * reports green. After a failure no process is left, and the logs remain.
+     */
+    public static LocalCluster start(Path directory, LocalClusterSpec spec) {
+        LocalCluster cluster = new LocalCluster(directory);
+        AtomicBoolean launched = new AtomicBoolean();
+        Thread abortHook = new Thread(cluster::killProcesses);
+        try {
+            cluster.directory.runLocked(() -> {
+                if (cluster.listProcesses().stream().anyMatch(ClusterProcess::isRunning)) {
+                    throw new IllegalStateException("a cluster is already running in " + cluster.getDirectory());
+                }
+                launched.set(true);
+                Runtime.getRuntime().addShutdownHook(abortHook);
+                ClusterLauncher.launchCluster(cluster.directory, spec);
+            });
+            cluster.awaitGreen(START_TIMEOUT);
+            return cluster;
+        } catch (RuntimeException e) {
+            if (launched.get()) {
+                cluster.killProcesses();
+            }
+            throw e;
+        } finally {
+            removeShutdownHook(abortHook);
+        }
+    }
+
+    /** Returns the cluster in {@code directory}, which another process may have started. */
+    public static LocalCluster attach(Path directory) {
+        LocalCluster cluster = new LocalCluster(directory);
+        cluster.directory.readState();
+        return cluster;
+    }
+
+    public Path getDirectory() {
+        return directory.root();
+    }
+
+    public Endpoints getEndpoints() {
+        return Endpoints.read(directory.getEndpointsFile());
+    }
+
+    public Topology getTopology() {
+        return directory.readState().topology();
+    }
+
+    public Path getLogFile(String node) {
+        return directory.getLogFile(node);
+    }
+
+    /** Returns whether the process of {@code node} exists, paused or not. */
+    public boolean isRunning(String node) {
+        return getProcess(node).isRunning();
+    }
+
+    /** Silently stops all traffic between {@code region} and the other regions. */
+    public void cutRegion(String region) {
+        cutLink(region, WanCommand.ANY_REGION);
+    }
+
+    public void cutLink(String region, String otherRegion) {
+        sendCommand(new WanCommand(Action.CUT, region, otherRegion, false, 0));
+    }
+
+    /** {@code targetRegion} may be {@link WanCommand#ANY_REGION}. */
+    public void cutOneWay(String sourceRegion, String targetRegion) {
+        sendCommand(new WanCommand(Action.CUT, sourceRegion, targetRegion, true, 0));
+    }
+
+    /** Ends every cut. Caps stay as they are. */
+    public void heal() {
+        sendCommand(new WanCommand(Action.HEAL, WanCommand.ANY_REGION, WanCommand.ANY_REGION, false, 0));
+    }
+
+    /** Caps both directions; 0 removes the cap. {@code otherRegion} may be {@link WanCommand#ANY_REGION}. */
+    public void limitLink(String region, String otherRegion, long bitsPerSecond) {
+        sendCommand(new WanCommand(Action.LIMIT, region, otherRegion, false, bitsPerSecond));
+    }
+
+    /** Sends SIGKILL, and returns once the process has ended. */
+    public void killNode(String node) {
+        killProcesses(List.of(getProcess(node)));
+    }
+
+    public void pauseNode(String node) {
+        signalNode(node, "STOP");
+    }
+
+    public void resumeNode(String node) {
+        signalNode(node, "CONT");
+    }
+
+    /** Starts a node that is not running, on an empty disk if {@code wipe}, and returns once it listens. */
+    public void startNode(String node, boolean wipe) {
+        directory.runLocked(() -> {
+            if (!getProcess(node).awaitExit(Duration.ofSeconds(1))) {
+                throw new IllegalStateException("node [" + node + "] is already running");
+            }
+            getEmulator().requireRunning();
+            if (wipe) {
+                deleteRecursively(directory.getDataDirectory(node));
+            }
+            ClusterLauncher.launchNode(directory, node);
+        });
+        ClusterProcess process = getProcess(node);
+        NodeSpec spec = getTopology().getNode(node);
+        boolean listening = ClusterProcess.waitUntil(START_TIMEOUT, () -> {
+            process.requireRunning();
+            return isListening(spec.host(), spec.hasRole(Role.GATEWAY) ? spec.httpPort() : spec.port());
+        });
+        if (!listening) {
+            throw new IllegalStateException("node [" + node + "] does not listen. " + process.describeLog());
+        }
+    }
+
+    /** Waits until every gateway reports green. Throws, with the end of a log, if a process is not running. */
+    public void awaitGreen(Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        List<ClusterProcess> processes = listProcesses();
+        for (NodeSpec node : getTopology().nodes()) {
+            if (!node.hasRole(Role.GATEWAY)) {
+                continue;
+            }
+            AtomicReference<String> problem = new AtomicReference<>("");
+            boolean green = ClusterProcess.waitUntil(Duration.ofNanos(deadlineNanos - System.nanoTime()), () -> {
+                processes.forEach(ClusterProcess::requireRunning);
+                Optional<String> current = findHealthProblem(node);
+                current.ifPresent(problem::set);
+                return current.isEmpty();
+            });
+            if (!green) {
+                throw new IllegalStateException(
+                        "gateway [" + node.name() + "] is not green after " + timeout.toSeconds() + " s: "
+                                + problem.get() + "\n" + getProcess(node.name()).describeLog());
+            }
+        }
+    }
+
+    /** Stops every process, and keeps the data and the logs. */
+    @Override
+    public void close() {
+        stopNodes();
+        killProcesses();
+    }
+
+    /** Sends SIGTERM to the nodes, and SIGKILL to those that do not end in time. */
+    void stopNodes() {
+        List<ClusterProcess> nodes = listProcesses().stream()
+                .filter(process -> !process.name().equals(WanProcess.NAME))
+                .toList();
+        nodes.forEach(ClusterProcess::sendTerminate);
+        ClusterProcess.waitUntil(SHUTDOWN_TIMEOUT, () -> nodes.stream().noneMatch(ClusterProcess::isRunning));
+        killProcesses(nodes);
+    }
+
+    private void killProcesses() {
+        // The lock waits for a launch in progress, whose process is not in the state yet.
+        if (directory.findState().isPresent()) {
+            directory.runLocked(() -> killProcesses(listProcesses()));
+        }
+    }
+
+    private static void killProcesses(List<ClusterProcess> processes) {
+        processes.forEach(ClusterProcess::sendKill);
+        for (ClusterProcess process : processes) {
+            if (!process.awaitExit(KILL_TIMEOUT)) {
+                throw new IllegalStateException("process " + process.pid() + " [" + process.name() + "] did not end");
+            }
+        }
+    }
+
+    private void signalNode(String node, String signal) {
+        ClusterProcess process = getProcess(node);
+        process.requireRunning();
+        process.sendSignal(signal);
+    }
+
+    private void sendCommand(WanCommand command) {
+        Endpoints endpoints = getEndpoints();
+        for (String region : List.of(command.sourceRegion(), command.targetRegion())) {
+            if (!region.equals(WanCommand.ANY_REGION)) {
+                endpoints.getRegion(region);
+            }
+        }
+        if (command.action() != Action.HEAL && command.sourceRegion().equals(command.targetRegion())) {
+            throw new IllegalArgumentException("a link is between two different regions");
+        }
+        getEmulator().requireRunning();
+        try {
+            command.sendTo(directory.readState().wan().controlPort());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot reach the WAN emulator: " + e.getMessage(), e);
+        }
+    }
+
+    private List<ClusterProcess> listProcesses() {
+        return directory.findState().stream()
+                .flatMap(state -> state.pids().keySet().stream().map(name -> createProcess(state, name)))
+                .toList();
+    }
+
+    private ClusterProcess getProcess(String node) {
+        getEndpoints().getNode(node);
+        return createProcess(directory.readState(), node);
+    }
+
+    private ClusterProcess getEmulator() {
+        return createProcess(directory.readState(), WanProcess.NAME);
+    }
+
+    private ClusterProcess createProcess(State state, String name) {
+        return new ClusterProcess(state.clusterId(), name, state.pids().getOrDefault(name, 0L), getLogFile(name));
+    }
+
+    private static Optional<String> findHealthProblem(NodeSpec gateway) {
+        try {
+            HttpURLConnection connection = (HttpURLConnection) ClusterDirectory.getGatewayUri(gateway)
+                    .resolve("/_cluster/health")
+                    .toURL()
+                    .openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
+            connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
+            try (InputStream input = connection.getInputStream()) {
+                String body = new String(input.readAllBytes(), UTF_8);
+                boolean green =
+                        Json.MAPPER.readTree(body).path("status").asString("").equals("green");
+                return green ? Optional.empty() : Optional.of(body);
+            }
+        } catch (IOException e) {
+            return Optional.of(e.toString());
+        }
+    }
+
+    private static boolean isListening(String host, int port) {
+        try (var _ = new Socket(host, port)) {
+            return true;
+        } catch (IOException refused) {
+            return false;
+        }
+    }
+
+    private static void deleteRecursively(Path path) {
+        try {
+            IOUtils.rm(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot delete " + path + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static void removeShutdownHook(Thread hook) {
+        try {
+            Runtime.getRuntime().removeShutdownHook(hook);
+        } catch (IllegalStateException shuttingDown) {
+            // The hook is running.
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tidemark.rig.local;
+
+import dev.tidemark.core.config.Units;
+import dev.tidemark.transport.TransportSettings;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The command-line options that describe a local cluster, as a picocli mixin. */
+public final class LocalClusterOptions {
+    @Option(names = "--regions", paramLabel = "N", description = "Regions, home included (default: ${DEFAULT-VALUE}).")
+    int regionCount = 5;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "The default number_of_replicas (default: 1).")
+    @Nullable
+    Integer replicaCount;
+
+    @Option(
+            names = "--rtt",
+            paramLabel = "MIN..MAX",
+            description = "Round trips between the nearest and the farthest regions (default: ${DEFAULT-VALUE}).")
+    String roundTrips = "80ms..250ms";
+
+    @Option(
+            names = "--bandwidth",
+            paramLabel = "RATE",
+            description = "The cap of each link in each direction; 0 for none (default: ${DEFAULT-VALUE}).")
+    String bandwidth = "200mbit";
+
+    @Option(names = "--reorder", paramLabel = "R", description = "The ratio of channel messages that each hop delays.")
+    String reorderRatio = "0";
+
+    @Option(names = "--duplicate", paramLabel = "R", description = "The ratio that each hop sends twice.")
+    String duplicateRatio = "0";
+
+    @Option(names = "--drop", paramLabel = "R", description = "The ratio that each hop drops.")
+    String dropRatio = "0";
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Sets a cluster setting. Repeatable.")
+    Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(names = "--log-nodes", paramLabel = "N", description = "Log nodes, 3 or 5 (default: ${DEFAULT-VALUE}).")
+    int logNodeCount = 3;
+
+    @Option(names = "--index-nodes", paramLabel = "N", description = "Index nodes in each region (default: 3).")
+    int indexNodeCount;
+
+    @Option(names = "--separate-roles", description = "Runs every role in a process of its own.")
+    boolean separateRoles;
+
+    @Option(
+            names = "--heap",
+            paramLabel = "SIZE",
+            description = "Each node's maximum heap (default: ${DEFAULT-VALUE}).")
+    String heap = "1g";
+
+    public LocalClusterSpec.Builder toSpecBuilder() {
+        String[] bounds = roundTrips.split("\\.\\.", 2);
+        LocalClusterSpec.Builder builder = LocalClusterSpec.builder()
+                .regionCount(regionCount)
+                .logNodeCount(logNodeCount)
+                .indexNodeCount(indexNodeCount)
+                .separateRoles(separateRoles)
+                .heap(heap)
+                .roundTrips(
+                        parseOption("--rtt", bounds[0], Units::parseDuration),
+                        parseOption("--rtt", bounds[bounds.length - 1], Units::parseDuration))
+                .bandwidth(parseOption("--bandwidth", bandwidth, Units::parseBitsPerSecond))
+                .setting(TransportSettings.REORDER_RATIO.key(), reorderRatio)
+                .setting(TransportSettings.DUPLICATE_RATIO.key(), duplicateRatio)
+                .setting(TransportSettings.DROP_RATIO.key(), dropRatio);
+        if (replicaCount != null) {
+            builder.replicaCount(replicaCount);
+        }
+        settings.forEach(builder::setting);
+        return builder;
+    }
+
+    private static <T> T parseOption(String option, String text, Function<String, T> parser) {
+        try {
+            return parser.apply(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("option " + option + ": " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package dev.tidemark.rig.local;
+
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Units;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The shape of a cluster on one machine.
+ *
+ * @param separateRoles whether each process has one role. Otherwise a region's first three processes have several.
+ * @param bitsPerSecond the cap of each direction of each link; 0 means no cap
+ * @param heap the maximum heap of each node, such as {@code 1g}
+ * @param stopsWithParent whether the cluster stops when the process that started it ends, however it ends
+ */
+public record LocalClusterSpec(
+        int regionCount,
+        int logNodeCount,
+        int indexNodeCount,
+        boolean separateRoles,
+        Duration minRoundTrip,
+        Duration maxRoundTrip,
+        long bitsPerSecond,
+        String heap,
+        Map<String, String> settings,
+        boolean stopsWithParent) {
+    /** The first is the home region. */
+    static final List<String> REGION_NAMES = List.of("us-east", "us-west", "eu", "ap", "au", "sa", "af", "me");
+
+    private static final int MAX_INDEX_NODE_COUNT = 32;
+
+    public LocalClusterSpec {
+        requireRange("region count", regionCount, 1, REGION_NAMES.size());
+        requireRange("index node count", indexNodeCount, 1, MAX_INDEX_NODE_COUNT);
+        if (logNodeCount != 3 && logNodeCount != 5) {
+            throw new IllegalArgumentException("expected 3 or 5 log nodes, got " + logNodeCount);
+        }
+        requireRange("longest round trip in ms", maxRoundTrip.toMillis(), minRoundTrip.toMillis(), 1_000);
+        if (!heap.matches("[1-9]\\d{0,5}[mg]")) {
+            throw new IllegalArgumentException("expected a heap size such as 512m or 2g, got [" + heap + "]");
+        }
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    List<String> listRegions() {
+        return REGION_NAMES.subList(0, regionCount);
+    }
+
+    /** The regions are on a line: neighbours have the shortest round trip, and the two ends the longest. */
+    Duration getRoundTrip(int regionIndex, int otherRegionIndex) {
+        int distance = Math.abs(regionIndex - otherRegionIndex);
+        Duration spread = maxRoundTrip.minus(minRoundTrip);
+        return distance == 0
+                ? Duration.ZERO
+                : minRoundTrip.plus(spread.multipliedBy(distance - 1L).dividedBy(Math.max(1, regionCount - 2)));
+    }
+
+    private static void requireRange(String name, long value, long minimum, long maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(
+                    "expected the " + name + " to be from " + minimum + " to " + maximum + ", got " + value);
+        }
+    }
+
+    /** Starts from five regions of three processes each, 80 to 250 ms apart, with 200 Mbit/s links. */
+    public static final class Builder {
+        private static final int DEFAULT_INDEX_NODE_COUNT = 3;
+
+        private final Map<String, String> settings = new TreeMap<>();
+        private int regionCount = 5;
+        private int logNodeCount = 3;
+        private int indexNodeCount;
+        private boolean separateRoles;
+        private Duration minRoundTrip = Duration.ofMillis(80);
+        private Duration maxRoundTrip = Duration.ofMillis(250);
+        private long bitsPerSecond = Units.parseBitsPerSecond("200mbit");
+        private String heap = "1g";
+        private boolean stopsWithParent = true;
+
+        private Builder() {}
+
+        public Builder regionCount(int count) {
+            regionCount = count;
+            return this;
+        }
+
+        /** Sets the default {@code number_of_replicas}. */
+        public Builder replicaCount(int count) {
+            return setting(CoreSettings.DEFAULT_REPLICA_COUNT.key(), Integer.toString(count));
+        }
+
+        public Builder logNodeCount(int count) {
+            logNodeCount = count;
+            return this;
+        }
+
+        /** Sets the index nodes of each region. With 0, there are three, or one for each copy of a shard if more. */
+        public Builder indexNodeCount(int count) {
+            indexNodeCount = count;
+            return this;
+        }
+
+        public Builder separateRoles(boolean separate) {
+            separateRoles = separate;
+            return this;
+        }
+
+        public Builder roundTrips(Duration minimum, Duration maximum) {
+            minRoundTrip = minimum;
+            maxRoundTrip = maximum;
+            return this;
+        }
+
+        public Builder bandwidth(long linkBitsPerSecond) {
+            bitsPerSecond = linkBitsPerSecond;
+            return this;
+        }
+
+        public Builder heap(String size) {
+            heap = size;
+            return this;
+        }
+
+        public Builder setting(String key, String value) {
+            settings.put(key, value);
+            return this;
+        }
+
+        public Builder stopsWithParent(boolean stops) {
+            stopsWithParent = stops;
+            return this;
+        }
+
+        public LocalClusterSpec build() {
+            int copyCount = new Settings(settings).get(CoreSettings.DEFAULT_REPLICA_COUNT) + 1;
+            return new LocalClusterSpec(
+                    regionCount,
+                    logNodeCount,
+                    indexNodeCount == 0 ? Math.max(DEFAULT_INDEX_NODE_COUNT, copyCount) : indexNodeCount,
+                    separateRoles,
+                    minRoundTrip,
+                    maxRoundTrip,
+                    bitsPerSecond,
+                    heap,
+                    Map.copyOf(settings),
+                    stopsWithParent);
+        }
+    }
+}

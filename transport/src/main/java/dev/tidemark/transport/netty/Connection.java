@@ -1,0 +1,178 @@
+package dev.tidemark.transport.netty;
+
+import dev.tidemark.transport.Lane;
+import io.micrometer.core.instrument.Counter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TCP connection and its bounded queue of unwritten frames. It accepts frames from before the handshake until it
+ * closes, and is never reopened. Thread-safe; the handler methods run on the channel's thread.
+ */
+final class Connection extends SimpleChannelInboundHandler<Frame> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+    private static final int WRITE_BATCH_BYTES = 64 << 10;
+
+    /** Receives what arrives on the connections, on their threads. */
+    interface Listener {
+        void onFrame(Connection connection, Frame frame);
+
+        /** No write to {@code connection} starts after this call. */
+        void onClosed(Connection connection);
+    }
+
+    /** Learns whether a frame may have left this process. Exactly one method is called, once. */
+    interface WriteObserver {
+        /** Returns whether to write the frame. */
+        default boolean tryStartWrite(Connection connection) {
+            return true;
+        }
+
+        void onDiscarded(String reason);
+    }
+
+    record Limits(int maxBodyBytes, long maxUnsentBytes) {}
+
+    private record QueuedFrame(Frame frame, WriteObserver observer) {}
+
+    private final String peerName;
+    private final Lane lane;
+    private final Limits limits;
+    private final Listener listener;
+    private final Counter sentBytes;
+    private final Queue<QueuedFrame> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private volatile @Nullable Channel channel;
+    private volatile boolean closed;
+
+    Connection(String peerName, Lane lane, Limits limits, Listener listener, Counter sentBytes) {
+        this.peerName = peerName;
+        this.lane = lane;
+        this.limits = limits;
+        this.listener = listener;
+        this.sentBytes = sentBytes;
+    }
+
+    String getPeerName() {
+        return peerName;
+    }
+
+    Lane getLane() {
+        return lane;
+    }
+
+    long getUnsentBytes() {
+        return unsentBytes.get();
+    }
+
+    boolean isEstablished() {
+        return channel != null && !closed;
+    }
+
+    /** Starts to read and write frames. Call it on the channel's thread, after the handshake. */
+    void attachChannel(Channel establishedChannel) {
+        establishedChannel.pipeline().get(FrameDecoder.class).setMaxBodyBytes(limits.maxBodyBytes());
+        establishedChannel.pipeline().addLast(this);
+        channel = establishedChannel;
+        establishedChannel.closeFuture().addListener(_ -> {
+            discardQueue();
+            listener.onClosed(this);
+        });
+        drainQueue(establishedChannel);
+    }
+
+    /** The last accepted frame may exceed the limit, so that a frame larger than the limit can be sent. */
+    void enqueueFrame(Frame frame, WriteObserver observer) {
+        if (unsentBytes.getAndAdd(frame.estimateSize()) >= limits.maxUnsentBytes()) {
+            unsentBytes.addAndGet(-frame.estimateSize());
+            observer.onDiscarded("the " + lane + " queue to node [" + peerName + "] is full");
+            return;
+        }
+        queue.add(new QueuedFrame(frame, observer));
+        // The flags are read after the insertion and written before a drain, so no frame stays in the queue.
+        Channel target = channel;
+        if (closed) {
+            discardQueue();
+        } else if (target != null && drainScheduled.compareAndSet(false, true)) {
+            scheduleDrain(target);
+        }
+    }
+
+    /** Discards the unwritten frames, and any that are enqueued later. */
+    void discardQueue() {
+        closed = true;
+        for (QueuedFrame queued = queue.poll(); queued != null; queued = queue.poll()) {
+            queued.observer().onDiscarded("no connection to node [" + peerName + "]");
+        }
+    }
+
+    private void scheduleDrain(Channel target) {
+        try {
+            target.eventLoop().execute(() -> {
+                drainScheduled.set(false);
+                drainQueue(target);
+            });
+        } catch (RejectedExecutionException shutdown) {
+            discardQueue();
+        }
+    }
+
+    /** Writes all frames that have accumulated since the last drain with one flush. */
+    private void drainQueue(Channel target) {
+        for (QueuedFrame first = pollFrame(target); first != null; first = pollFrame(target)) {
+            long backlog = Math.min(unsentBytes.get(), WRITE_BATCH_BYTES);
+            ByteBuf buffer = target.alloc()
+                    .ioBuffer((int) Math.max(backlog, first.frame().estimateSize()));
+            long batchSize = 0;
+            for (QueuedFrame queued = first; queued != null; ) {
+                batchSize += queued.frame().estimateSize();
+                if (queued.observer().tryStartWrite(this)) {
+                    queued.frame().writeTo(buffer);
+                }
+                queued = batchSize < WRITE_BATCH_BYTES ? queue.poll() : null;
+            }
+            long releasedBytes = batchSize;
+            sentBytes.increment(buffer.readableBytes());
+            target.write(buffer).addListener(_ -> unsentBytes.addAndGet(-releasedBytes));
+        }
+        target.flush();
+    }
+
+    private @Nullable QueuedFrame pollFrame(Channel target) {
+        return target.isWritable() ? queue.poll() : null;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+        listener.onFrame(this, frame);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (context.channel().isWritable() && drainScheduled.compareAndSet(false, true)) {
+            scheduleDrain(context.channel());
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        if (failure instanceof IOException) {
+            LOGGER.debug("The {} connection with node [{}] failed: {}", lane, peerName, failure.toString());
+        } else {
+            LOGGER.error("Closing the {} connection with node [{}]", lane, peerName, failure);
+        }
+        context.close();
+    }
+}

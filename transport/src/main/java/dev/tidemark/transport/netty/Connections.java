@@ -1,0 +1,189 @@
+package dev.tidemark.transport.netty;
+
+import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.TransportSettings;
+import dev.tidemark.transport.netty.NettyTransport.Identity;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Dials and accepts the connections of one node. Frames leave on connections that this node dialed, except that a
+ * response returns on the connection of its request. Thread-safe.
+ */
+final class Connections {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Connections.class);
+
+    /** The control lane has a thread of its own, so that decoding large frames does not delay heartbeats. */
+    record Threads(EventLoopGroup control, EventLoopGroup data) {}
+
+    private final Identity identity;
+    private final Membership membership;
+    private final Threads threads;
+    private final Connection.Limits limits;
+    private final Connection.Listener listener;
+    private final MeterRegistry metrics;
+    private final int wanConnectionCount;
+    private final Duration heartbeatTimeout;
+    private final Duration wanHeartbeatTimeout;
+    private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+
+    Connections(
+            Identity identity,
+            Membership membership,
+            Settings settings,
+            Threads threads,
+            Connection.Limits limits,
+            Connection.Listener listener,
+            MeterRegistry metrics) {
+        this.identity = identity;
+        this.membership = membership;
+        this.threads = threads;
+        this.limits = limits;
+        this.listener = listener;
+        this.metrics = metrics;
+        wanConnectionCount = settings.get(TransportSettings.WAN_CONNECTION_COUNT);
+        heartbeatTimeout = settings.get(TransportSettings.HEARTBEAT_TIMEOUT);
+        wanHeartbeatTimeout = settings.get(TransportSettings.WAN_HEARTBEAT_TIMEOUT);
+    }
+
+    void listen(InetSocketAddress address) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(threads.control())
+                .channel(Sockets.getServerChannelType())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        Handshake.initializeChannel(channel).thenAccept(text -> answerHandshake(channel, text));
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new UncheckedIOException(
+                    "cannot listen on " + address.getHostString() + ":" + address.getPort() + ": " + bound.cause(),
+                    new IOException(bound.cause()));
+        }
+    }
+
+    /** Returns null for a node that is not in the topology. */
+    @Nullable
+    Peer findPeer(String name) {
+        Peer peer = peers.get(name);
+        return peer != null
+                ? peer
+                : membership
+                        .getTopology()
+                        .findNode(name)
+                        .map(node -> peers.computeIfAbsent(name, _ -> createPeer(node)))
+                        .orElse(null);
+    }
+
+    private Peer createPeer(NodeSpec node) {
+        boolean remote = isRemote(node);
+        return new Peer(
+                remote ? wanConnectionCount : 1,
+                remote ? wanHeartbeatTimeout : heartbeatTimeout,
+                lane -> new Dialer(
+                        new Handshake(identity.clusterId(), identity.node().name(), node.name(), lane),
+                        (lane == Lane.CONTROL ? threads.control() : threads.data()).next(),
+                        () -> resolveAddress(node.name()),
+                        () -> createConnection(node.name(), lane)));
+    }
+
+    private boolean isRemote(NodeSpec node) {
+        return !node.region().equals(identity.node().region());
+    }
+
+    private Optional<InetSocketAddress> resolveAddress(String name) {
+        String localRegion = identity.node().region();
+        return membership
+                .getTopology()
+                .findNode(name)
+                .map(node ->
+                        new InetSocketAddress(node.host(), node.proxyPorts().getOrDefault(localRegion, node.port())));
+    }
+
+    private Connection createConnection(String peerName, Lane lane) {
+        String region = membership
+                .getTopology()
+                .findNode(peerName)
+                .map(NodeSpec::region)
+                .orElse("unknown");
+        String laneName = lane.name().toLowerCase(Locale.ROOT);
+        return new Connection(
+                peerName,
+                lane,
+                limits,
+                listener,
+                metrics.counter("tidemark.transport.sent.bytes", "lane", laneName, "peer_region", region));
+    }
+
+    private void answerHandshake(Channel channel, String text) {
+        Handshake handshake;
+        try {
+            handshake = Handshake.parseAndVerify(
+                    text, identity.clusterId(), identity.node().name());
+        } catch (IllegalArgumentException e) {
+            LOGGER.debug("Refused a connection from {}: {}", channel.remoteAddress(), e.getMessage());
+            Handshake.writeText(channel, String.valueOf(e.getMessage())).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        if (handshake.lane() == Lane.CONTROL) {
+            prepareReturnConnections(handshake.sourceNode());
+            acceptConnection(channel, handshake);
+        } else {
+            // The peer sends nothing before the answer, so no frame is in the pipeline while it changes threads.
+            channel.deregister()
+                    .addListener(_ -> threads.data().register(channel).addListener(registered -> {
+                        if (registered.isSuccess()) {
+                            acceptConnection(channel, handshake);
+                        }
+                    }));
+        }
+    }
+
+    private void acceptConnection(Channel channel, Handshake handshake) {
+        Peer peer = peers.get(handshake.sourceNode());
+        if (peer != null) {
+            peer.redialNow();
+        }
+        Connection connection = createConnection(handshake.sourceNode(), handshake.lane());
+        channel.pipeline().addLast(HeartbeatHandler.createForAcceptor(connection));
+        Handshake.writeText(channel, "");
+        connection.attachChannel(channel);
+    }
+
+    /** A relay of another region may subscribe here at any failover, which should not wait for two round trips. */
+    private void prepareReturnConnections(String peerName) {
+        Optional<NodeSpec> node = membership.getTopology().findNode(peerName);
+        Peer peer = findPeer(peerName);
+        if (peer != null
+                && node.filter(spec -> isRemote(spec) && spec.hasRole(Role.RELAY))
+                        .isPresent()) {
+            peer.preconnect(Lane.CONTROL);
+            peer.preconnect(Lane.LIVE);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tidemark.transport.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.transport.Lane;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The first frame of a connection, as one line of text. The accepting node answers with an empty frame, or with the
+ * reason for its refusal. No other frame is written before that answer.
+ */
+record Handshake(String clusterId, String sourceNode, String destinationNode, Lane lane) {
+    static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final String PROTOCOL = "tidemark/1";
+
+    String toText() {
+        return String.join(" ", PROTOCOL, clusterId, sourceNode, destinationNode, lane.name());
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code text} is meant for this cluster and node. */
+    static Handshake parseAndVerify(String text, String clusterId, String localNode) {
+        String[] fields = text.split(" ", -1);
+        requireEqual("protocol", PROTOCOL, fields[0]);
+        requireEqual("field count", "5", Integer.toString(fields.length));
+        requireEqual("cluster id", clusterId, fields[1]);
+        requireEqual("node name", localNode, fields[3]);
+        return new Handshake(fields[1], fields[2], fields[3], Lane.valueOf(fields[4]));
+    }
+
+    /**
+     * Sets up a new channel of either side. The future has the text of the peer's handshake frame, and completes on
+     * the channel's thread before any later frame is decoded.
+     */
+    static CompletableFuture<String> initializeChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 512 << 10));
+        Receiver receiver = new Receiver();
+        // Every connection's pipeline is built here. A TLS handler goes first.
+        channel.pipeline().addLast(new FrameDecoder(), receiver);
+        return receiver.text;
+    }
+
+    static ChannelFuture writeText(Channel channel, String text) {
+        ByteBuf buffer = channel.alloc().ioBuffer();
+        Frame.createUnrouted(Frame.Kind.HANDSHAKE, text.getBytes(UTF_8)).writeTo(buffer);
+        return channel.writeAndFlush(buffer);
+    }
+
+    private static void requireEqual(String field, String expected, String actual) {
+        if (!expected.equals(actual)) {
+            throw new IllegalArgumentException(field + " mismatch: expected [" + expected + "], got [" + actual + "]");
+        }
+    }
+
+    private static final class Receiver extends SimpleChannelInboundHandler<Frame> {
+        private final CompletableFuture<String> text = new CompletableFuture<>();
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            Runnable expiry = () -> {
+                if (!text.isDone()) {
+                    context.close();
+                }
+            };
+            context.executor().schedule(expiry, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Frame frame) throws ProtocolException {
+            if (frame.kind() != Frame.Kind.HANDSHAKE) {
+                throw new ProtocolException("expected a handshake, got a frame of kind " + frame.kind());
+            }
+            context.pipeline().remove(this);
+            text.complete(new String(frame.body(), UTF_8));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            text.completeExceptionally(failure);
+            context.close();
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tidemark.transport.netty;
+
+import dev.tidemark.transport.Lane;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The outbound connections to one other node. Thread-safe. */
+final class Peer {
+    private final Map<Lane, List<Dialer>> dialersByLane = new EnumMap<>(Lane.class);
+    private final Dialer controlDialer;
+    private final Duration heartbeatTimeout;
+    private final AtomicInteger nextStripe = new AtomicInteger();
+    private volatile boolean monitored;
+    private volatile long monitoringStartNanos;
+
+    Peer(int stripeCount, Duration heartbeatTimeout, Function<Lane, Dialer> dialerFactory) {
+        this.heartbeatTimeout = heartbeatTimeout;
+        for (Lane lane : Lane.values()) {
+            int count = lane == Lane.LIVE || lane == Lane.BULK ? stripeCount : 1;
+            dialersByLane.put(
+                    lane,
+                    Stream.generate(() -> dialerFactory.apply(lane))
+                            .limit(count)
+                            .toList());
+        }
+        controlDialer = dialersByLane.getOrDefault(Lane.CONTROL, List.of()).getFirst();
+    }
+
+    /**
+     * Returns the established connection of {@code lane} that has the least unsent data; else one that is being
+     * established; else null. Ties rotate, which keeps the congestion window of every connection open.
+     */
+    @Nullable
+    Connection selectConnection(Lane lane) {
+        List<Dialer> dialers = listDialers(lane);
+        if (dialers.size() == 1) {
+            return dialers.getFirst().acquireConnection();
+        }
+        int offset = Math.floorMod(nextStripe.getAndIncrement(), dialers.size());
+        Connection best = null;
+        long bestCost = Long.MAX_VALUE;
+        for (int i = 0; i < dialers.size(); i++) {
+            Connection candidate = dialers.get((offset + i) % dialers.size()).acquireConnection();
+            if (candidate != null) {
+                long cost = candidate.getUnsentBytes() + (candidate.isEstablished() ? 0 : Long.MAX_VALUE / 2);
+                if (cost < bestCost) {
+                    best = candidate;
+                    bestCost = cost;
+                }
+            }
+        }
+        return best;
+    }
+
+    /** Opens one connection of {@code lane} ahead of its first use. */
+    void preconnect(Lane lane) {
+        listDialers(lane).getFirst().acquireConnection();
+    }
+
+    void redialNow() {
+        dialersByLane.values().forEach(dialers -> dialers.forEach(Dialer::redialNow));
+    }
+
+    /** A peer counts as responsive during the first attempt to connect, so that the first request is not refused. */
+    boolean isResponsive() {
+        if (!monitored) {
+            startMonitoring();
+        }
+        return controlDialer.isOutcomePending()
+                ? System.nanoTime() - monitoringStartNanos < 3 * heartbeatTimeout.toNanos()
+                : controlDialer.isResponsive();
+    }
+
+    private synchronized void startMonitoring() {
+        if (!monitored) {
+            monitoringStartNanos = System.nanoTime();
+            controlDialer.startMonitoring(heartbeatTimeout);
+            monitored = true;
+        }
+    }
+
+    private List<Dialer> listDialers(Lane lane) {
+        return dialersByLane.getOrDefault(lane, List.of());
+    }
+}
