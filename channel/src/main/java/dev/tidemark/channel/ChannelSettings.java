@@ -1,12 +1,28 @@
 package dev.tidemark.channel;
 
 import dev.tidemark.core.config.Setting;
+import dev.tidemark.core.config.Units;
 import java.time.Duration;
 
 /** The cluster settings of the channel. */
 public final class ChannelSettings {
     public static final Setting<Long> RETENTION_BYTES = Setting.ofBytes("channel.retention_bytes", "10gb");
     public static final Setting<Duration> RETENTION_TIME = Setting.ofDuration("channel.retention_time", "6h");
+
+    /** The most bits per second that backfills take from each link, or 0 for no limit. Can change at run time. */
+    public static final Setting<Long> BACKFILL_MAX_RATE =
+            new Setting<>("backfill.max_rate", "0", Units::parseBitsPerSecond);
+
+    /**
+     * Whether backfills yield to the live stream. With false they run at {@code backfill.max_rate}, which suits only
+     * a link with reserved capacity, and comparisons (journal/bulk-pacing.md). Can change at run time.
+     */
+    public static final Setting<Boolean> BACKFILL_ADAPTIVE =
+            new Setting<>("backfill.adaptive", "true", text -> switch (text) {
+                case "true" -> true;
+                case "false" -> false;
+                default -> throw new IllegalArgumentException("expected true or false, got [" + text + "]");
+            });
 
     private ChannelSettings() {}
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.channel;
 
+import dev.tidemark.channel.backfill.PacedBackfillRequest;
 import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.channel.log.StartPoint;
 import dev.tidemark.channel.stream.HoleRepair;
@@ -48,6 +49,7 @@ public final class HomeChannel implements AutoCloseable {
         publisher = new Publisher(context, log, () -> Upstream.ofLogNode(leader));
         subscriber = new Subscriber(context);
         repair = new HoleRepair(log, subscriber);
+        PacedBackfillRequest.registerSource(context);
         repairTimer = context.loop().schedulePeriodically(REPAIR_INTERVAL, this::repairHoles);
     }
 

@@ -17,13 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Finds the leader by following the log nodes' hints, and avoids the nodes that are not responsive. Thread-safe. */
 public final class RoutingHomeClient implements HomeClient {
     private static final Duration RETRY_DELAY = Duration.ofMillis(25);
-    private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
 
     /** A request that cannot be resent outlasts a short pause of the leader, such as a garbage collection. */
-    private static final int MAX_UNRESPONSIVE_CHECK_COUNT = 10;
+    private static final Duration MAX_WRITE_SILENCE = Duration.ofSeconds(1);
 
     /** No heartbeat covers a routed call, so a node that is silent this long stops being the presumed leader. */
-    private static final int MAX_ROUTED_CHECK_COUNT = 15;
+    private static final Duration MAX_ROUTED_SILENCE = Duration.ofMillis(1500);
 
     private final RoleContext context;
     private volatile String presumedLeader = "";
@@ -94,10 +93,8 @@ public final class RoutingHomeClient implements HomeClient {
                 context.loop().schedule(RETRY_DELAY, this::startAttempt);
                 return;
             }
-            CompletableFuture<R> attempt = context.endpoint()
-                    .call(target, lane, request, Duration.ofNanos(remainingNanos))
-                    .copy();
-            watchAttempt(attempt, target, 0);
+            CompletableFuture<R> attempt = watchAttempt(
+                    context.endpoint().call(target, lane, request, Duration.ofNanos(remainingNanos)), target);
             attempt.whenComplete((response, failure) -> {
                 if (failure == null) {
                     presumedLeader = target.node();
@@ -108,19 +105,14 @@ public final class RoutingHomeClient implements HomeClient {
             });
         }
 
-        private void watchAttempt(CompletableFuture<R> attempt, Address target, int failedCheckCount) {
-            EventLoop.Timer timer = context.loop().schedule(WATCH_INTERVAL, () -> {
-                boolean routed = !target.via().isEmpty();
-                int count = !routed && context.endpoint().isResponsive(target.node()) ? 0 : failedCheckCount + 1;
-                if (routed && count == MAX_ROUTED_CHECK_COUNT) {
-                    skipNode(target.node());
-                } else if (!routed && count >= (idempotent ? 1 : MAX_UNRESPONSIVE_CHECK_COUNT)) {
-                    attempt.completeExceptionally(new CallException("the node is not responsive", true));
-                } else {
-                    watchAttempt(attempt, target, count);
-                }
-            });
+        private CompletableFuture<R> watchAttempt(CompletableFuture<R> attempt, Address target) {
+            if (target.via().isEmpty()) {
+                return WatchedCall.watchNode(
+                        context, target.node(), idempotent ? Duration.ZERO : MAX_WRITE_SILENCE, attempt);
+            }
+            EventLoop.Timer timer = context.loop().schedule(MAX_ROUTED_SILENCE, () -> skipNode(target.node()));
             attempt.whenComplete((_, _) -> timer.cancel());
+            return WatchedCall.watchNode(context, target.via().getFirst(), MAX_WRITE_SILENCE, attempt);
         }
 
         private void handleFailure(String node, Throwable failure) {

@@ -1,0 +1,219 @@
+package dev.tidemark.channel;
+
+import dev.tidemark.channel.stream.InboundStream;
+import dev.tidemark.channel.stream.ProgressTracker;
+import dev.tidemark.channel.stream.StreamMessages;
+import dev.tidemark.channel.stream.StreamMessages.EndReason;
+import dev.tidemark.channel.stream.StreamMessages.StartPointRequest;
+import dev.tidemark.channel.stream.Subscriber;
+import dev.tidemark.channel.stream.Subscriber.Source;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Spreads an index node's subscriptions over the relays that are current. Its state is confined to the event loop. */
+public final class RelayChannelClient implements ChannelClient, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayChannelClient.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration SELECT_INTERVAL = Duration.ofMillis(50);
+    private static final long WINDOW_BYTES = 16 << 20;
+    private static final long GAP_DELAY_NANOS = Duration.ofMillis(400).toNanos();
+
+    /** A backfill costs far more than waiting this long for a relay that restarts, and may hold the position. */
+    private static final long RESTART_GRACE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final RoleContext context;
+    private final Subscriber subscriber;
+    private final List<ShardSubscription> subscriptions = new ArrayList<>();
+    private final ProgressTracker progress = new ProgressTracker();
+    private final List<EventLoop.Timer> timers;
+    private List<Source> liveRelays = List.of();
+
+    private RelayChannelClient(RoleContext context) {
+        this.context = context;
+        subscriber = new Subscriber(context);
+        timers = List.of(
+                context.loop()
+                        .schedulePeriodically(POLL_INTERVAL, () -> subscriber.pollSources(listRelays(), Role.RELAY)),
+                context.loop().schedulePeriodically(SELECT_INTERVAL, this::updateSubscriptions));
+    }
+
+    public static RelayChannelClient start(RoleContext context) {
+        return new RelayChannelClient(context);
+    }
+
+    @Override
+    public Subscription subscribe(long afterSeqNo, History history, ShardFilter filter, Listener listener) {
+        ShardSubscription subscription = new ShardSubscription(afterSeqNo, history, filter, listener);
+        context.loop().execute(() -> {
+            subscriptions.add(subscription);
+            subscription.updateRelay();
+        });
+        return subscription;
+    }
+
+    @Override
+    public void close() {
+        timers.forEach(EventLoop.Timer::cancel);
+        subscriber.close();
+    }
+
+    private void updateSubscriptions() {
+        liveRelays = subscriber.listLiveSources(listRelays(), Role.RELAY);
+        progress.selectCurrent(liveRelays, 0, context.loop().getNanoTime());
+        List.copyOf(subscriptions).forEach(ShardSubscription::updateRelay);
+    }
+
+    private List<String> listRelays() {
+        return context.getTopology().listNodes(context.node().region(), Role.RELAY);
+    }
+
+    private final class ShardSubscription implements Subscription, InboundStream.Sink {
+        private final ShardFilter filter;
+        private final Listener listener;
+        private final AtomicLong unreleasedBytes = new AtomicLong();
+        private volatile boolean closed;
+        private long seqNo;
+        private History history;
+        private @Nullable InboundStream stream;
+        private long gaplessNanos = context.loop().getNanoTime();
+        private boolean fetchingStartPoint;
+        private boolean historyMismatch;
+
+        ShardSubscription(long afterSeqNo, History history, ShardFilter filter, Listener listener) {
+            this.seqNo = afterSeqNo;
+            this.history = history;
+            this.filter = filter;
+            this.listener = listener;
+        }
+
+        @Override
+        public void releaseCredit(Batch batch) {
+            unreleasedBytes.addAndGet(-StreamMessages.getCreditBytes(batch));
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            context.loop().execute(() -> {
+                subscriptions.remove(this);
+                closeStream();
+            });
+        }
+
+        @Override
+        public long getAvailableBytes() {
+            return WINDOW_BYTES - unreleasedBytes.get();
+        }
+
+        @Override
+        public void onBatch(InboundStream source, Batch batch) {
+            if (!closed) {
+                seqNo = batch.lastSeqNo();
+                history = source.getHistory();
+                unreleasedBytes.addAndGet(StreamMessages.getCreditBytes(batch));
+                listener.onBatch(batch);
+            }
+        }
+
+        @Override
+        public void onEnd(InboundStream source, EndReason reason) {
+            LOG.debug(
+                    "the subscription of {} to {} ended: {}",
+                    filter,
+                    source.getSource().node(),
+                    reason);
+        }
+
+        void updateRelay() {
+            List<Source> compatible = listCompatibleRelays();
+            List<Source> current = compatible.stream()
+                    .filter(relay -> relay.status().canServe(seqNo)
+                            && progress.isCurrent(relay.status().getHeadSeqNo()))
+                    .toList();
+            List<Source> candidates = !current.isEmpty()
+                    ? current
+                    : compatible.stream()
+                            .filter(relay -> relay.status().continuesAfter(seqNo))
+                            .toList();
+            Optional<Source> longest = compatible.stream()
+                    .filter(relay -> relay.status().getHeadSeqNo() > seqNo)
+                    .max(Comparator.comparingLong(relay -> relay.status().getHeadSeqNo()));
+            long nowNanos = context.loop().getNanoTime();
+            if (!candidates.isEmpty() || longest.isEmpty()) {
+                gaplessNanos = nowNanos;
+            }
+            if (!candidates.isEmpty()) {
+                subscribeToAny(candidates);
+            } else if (nowNanos - gaplessNanos > (isAnyRelayRestarting() ? RESTART_GRACE_NANOS : GAP_DELAY_NANOS)) {
+                longest.ifPresent(relay -> restartAfterGap(relay.address()));
+            }
+        }
+
+        private List<Source> listCompatibleRelays() {
+            List<Source> compatible = liveRelays.stream()
+                    .filter(relay -> !relay.conflictsWith(history, seqNo))
+                    .toList();
+            if (compatible.size() < liveRelays.size() && !historyMismatch) {
+                LOG.error("a relay has a history that conflicts with that of {} at seqNo {}", filter, seqNo);
+            }
+            historyMismatch = compatible.size() < liveRelays.size();
+            return compatible;
+        }
+
+        private boolean isAnyRelayRestarting() {
+            return listRelays().stream()
+                    .filter(node -> liveRelays.stream()
+                            .noneMatch(relay -> relay.address().node().equals(node)))
+                    .anyMatch(node -> subscriber.getSilenceNanos(node, Role.RELAY) < RESTART_GRACE_NANOS);
+        }
+
+        private void subscribeToAny(List<Source> candidates) {
+            InboundStream open = stream;
+            boolean usable = open != null
+                    && !open.isClosed()
+                    && candidates.stream().anyMatch(relay -> relay.address().equals(open.getSource()));
+            if (!usable && !closed) {
+                closeStream();
+                Source relay = candidates.get(context.random().nextInt(candidates.size()));
+                stream = subscriber.openStream(relay.address(), seqNo, history, filter, this);
+            }
+        }
+
+        private void restartAfterGap(Address relay) {
+            if (fetchingStartPoint) {
+                return;
+            }
+            fetchingStartPoint = true;
+            long gapSeqNo = seqNo;
+            subscriber.fetchStartPoint(relay, new StartPointRequest(gapSeqNo, false), history, start -> {
+                fetchingStartPoint = false;
+                if (start.isPresent() && seqNo == gapSeqNo && !closed) {
+                    closeStream();
+                    seqNo = start.get().afterSeqNo();
+                    history = start.get().checkpoint().catalog().history();
+                    gaplessNanos = context.loop().getNanoTime();
+                    listener.onGap(start.get().checkpoint());
+                }
+            });
+        }
+
+        private void closeStream() {
+            if (stream != null) {
+                stream.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,262 @@
+package dev.tidemark.channel.backfill;
+
+import dev.tidemark.channel.ChannelSettings;
+import dev.tidemark.channel.backfill.PacedBackfillRequest.TimedChunk;
+import dev.tidemark.channel.stream.Subscriber.Source;
+import dev.tidemark.channel.uplink.WatchedCall;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Forwards a region's backfill requests toward home, under one byte budget for the link, taking the requesting nodes
+ * in turn. A request is charged its expected size, and the difference on its return. Confined to the event loop.
+ */
+public final class BackfillForwarder implements AutoCloseable {
+    static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+    static final Duration MAX_SILENCE = Duration.ofSeconds(1);
+    private static final Logger LOG = LoggerFactory.getLogger(BackfillForwarder.class);
+    private static final Duration CONTROL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration PACING_INTERVAL = Duration.ofMillis(4);
+    private static final int MAX_QUEUED_PER_NODE = 1024;
+    private static final int MAX_IN_FLIGHT_COUNT = 256;
+    private static final long MAX_IN_FLIGHT_BYTES = 64 << 20;
+    private static final int MIN_CHUNK_BYTES = 16 << 10;
+    private static final double CHUNK_SECONDS = 0.04;
+    private static final double BURST_SECONDS = 0.02;
+    private static final double SOURCE_LATENCY_SECONDS = 0.5;
+    private static final double UNLIMITED_BYTES_PER_SECOND = 1e12;
+    private static final double NANOS_PER_SECOND = 1e9;
+
+    /** Where a relay sends backfill requests. */
+    public interface Route {
+        /** Returns the other relay of this region that pulls the WAN copy, if there is one. */
+        Optional<String> findWanPeer();
+
+        /** Returns the log nodes, or the relay of another region, to use; none unless this relay pulls the copy. */
+        List<Source> listBackfillSources();
+    }
+
+    private record Pending(BackfillRequest request, long arrivalNanos, CompletableFuture<TimedChunk> result) {}
+
+    private final RoleContext context;
+    private final Route route;
+    private final EventLoop.Timer controlTimer;
+    private final BulkRateController controller = new BulkRateController();
+    private final QueueDelayEstimator liveDelay = new QueueDelayEstimator();
+    private final QueueDelayEstimator bulkDelay = new QueueDelayEstimator();
+
+    /** By requesting node, in the order of their turns. No queue is empty. */
+    private final LinkedHashMap<String, Deque<Pending>> queues = new LinkedHashMap<>();
+
+    private List<Source> sources = List.of();
+    private boolean adaptive = true;
+    private double maxBytesPerSecond = UNLIMITED_BYTES_PER_SECOND;
+    private double roundTripSeconds;
+    private double budgetBytes;
+    private long budgetNanos;
+    private long intervalStartNanos;
+    private long intervalLiveBytes;
+    private long intervalBulkBytes;
+    private @Nullable Address liveSender;
+
+    /** The average ratio of a chunk's encoded size to the {@code maxBytes} of its request. */
+    private double sizeRatio = 0.5;
+
+    private long inFlightBytes;
+    private int inFlightCount;
+    private boolean dispatchScheduled;
+    private long wanBytes;
+
+    public BackfillForwarder(RoleContext context, Route route) {
+        this.context = context;
+        this.route = route;
+        budgetNanos = context.loop().getNanoTime();
+        intervalStartNanos = budgetNanos;
+        controlTimer = context.loop().schedulePeriodically(CONTROL_INTERVAL, this::closeInterval);
+        context.endpoint().onRequest(PacedBackfillRequest.class, context.loop(), this::enqueueRequest);
+        Gauge.builder("tidemark.backfill.rate.limit", this, BackfillForwarder::getBytesPerSecond)
+                .description("The bytes per second that backfills may take from the link")
+                .register(context.metrics());
+        Gauge.builder("tidemark.backfill.in.flight.bytes", this, forwarder -> forwarder.inFlightBytes)
+                .register(context.metrics());
+    }
+
+    /** Applies the catalog's settings, which override those of the configuration. */
+    public void applySettings(Settings overrides) {
+        Map<String, String> values = new HashMap<>(context.settings().values());
+        values.putAll(overrides.values());
+        Settings settings = new Settings(values);
+        try {
+            long bitsPerSecond = settings.get(ChannelSettings.BACKFILL_MAX_RATE);
+            adaptive = settings.get(ChannelSettings.BACKFILL_ADAPTIVE);
+            maxBytesPerSecond = bitsPerSecond == 0 ? UNLIMITED_BYTES_PER_SECOND : bitsPerSecond / 8.0;
+        } catch (IllegalArgumentException e) {
+            LOG.error("keeping the previous backfill pacing: {}", e.getMessage());
+        }
+    }
+
+    /** Records a frame or heartbeat of the relay's live stream, stamped on the clock of {@code sender}. */
+    public void recordLiveArrival(Address sender, long sentNanos, long payloadBytes) {
+        liveSender = sender;
+        liveDelay.addSample(sender, sentNanos, context.loop().getNanoTime());
+        intervalLiveBytes += payloadBytes;
+    }
+
+    /** Returns the chunk bytes received from other regions. */
+    public long getWanBytes() {
+        return wanBytes;
+    }
+
+    @Override
+    public void close() {
+        controlTimer.cancel();
+    }
+
+    private CompletableFuture<TimedChunk> enqueueRequest(Address sender, PacedBackfillRequest paced) {
+        if (sources.isEmpty()) {
+            return CompletableFuture.failedFuture(describeMissingRoute());
+        }
+        Deque<Pending> queue = queues.computeIfAbsent(sender.node(), _ -> new ArrayDeque<>());
+        if (queue.size() >= MAX_QUEUED_PER_NODE) {
+            return CompletableFuture.failedFuture(ApiException.rejected(
+                    "node [" + sender.node() + "] has " + queue.size() + " backfill requests queued"));
+        }
+        Pending pending = new Pending(paced.request(), context.loop().getNanoTime(), new CompletableFuture<>());
+        queue.addLast(pending);
+        dispatchRequests();
+        return pending.result();
+    }
+
+    private ApiException describeMissingRoute() {
+        return route.findWanPeer()
+                .map(peer -> new ApiException(PacedBackfillRequest.NOT_WAN_RELAY_STATUS, "not_wan_relay", peer))
+                .orElseGet(() -> ApiException.unavailable("the region has no route to home"));
+    }
+
+    private double getBytesPerSecond() {
+        return adaptive ? Math.min(controller.getBytesPerSecond(), maxBytesPerSecond) : maxBytesPerSecond;
+    }
+
+    private void dispatchRequests() {
+        long nowNanos = context.loop().getNanoTime();
+        double rate = getBytesPerSecond();
+        budgetBytes = Math.min(rate * BURST_SECONDS, budgetBytes + rate * (nowNanos - budgetNanos) / NANOS_PER_SECOND);
+        budgetNanos = nowNanos;
+        // The window bounds the queue that builds if the link stalls, when no delay sample arrives.
+        double windowBytes = Math.min(MAX_IN_FLIGHT_BYTES, rate * (roundTripSeconds + SOURCE_LATENCY_SECONDS));
+        while (!queues.isEmpty() && inFlightBytes < windowBytes && inFlightCount < MAX_IN_FLIGHT_COUNT) {
+            if (budgetBytes < 0) {
+                scheduleDispatch();
+                return;
+            }
+            Map.Entry<String, Deque<Pending>> turn = queues.pollFirstEntry();
+            Pending pending = turn.getValue().removeFirst();
+            if (!turn.getValue().isEmpty()) {
+                queues.putLast(turn.getKey(), turn.getValue());
+            }
+            forwardRequest(pending, rate);
+        }
+    }
+
+    private void scheduleDispatch() {
+        if (!dispatchScheduled) {
+            dispatchScheduled = true;
+            context.loop().schedule(PACING_INTERVAL, () -> {
+                dispatchScheduled = false;
+                dispatchRequests();
+            });
+        }
+    }
+
+    private void forwardRequest(Pending pending, double rate) {
+        BackfillRequest original = pending.request();
+        // A live frame may wait behind one whole chunk, so a chunk's size follows the rate.
+        double chunkBytes = Math.max(MIN_CHUNK_BYTES, rate * CHUNK_SECONDS / Math.max(sizeRatio, 0.25));
+        int maxBytes = (int) Math.max(1, Math.min(original.maxBytes(), chunkBytes));
+        PacedBackfillRequest request = new PacedBackfillRequest(new BackfillRequest(
+                original.indexId(), original.range(), original.sinceSeqNo(), original.minimumMark(), maxBytes));
+        long expectedBytes = (long) (maxBytes * sizeRatio);
+        budgetBytes -= expectedBytes;
+        inFlightBytes += expectedBytes;
+        inFlightCount++;
+        Address source = sources.get(context.random().nextInt(sources.size())).address();
+        CompletableFuture<TimedChunk> call = context.endpoint().call(source, Lane.BULK, request, CALL_TIMEOUT);
+        WatchedCall.watchNode(context, source.node(), MAX_SILENCE, call)
+                .whenComplete((response, failure) -> context.loop().execute(() -> {
+                    inFlightBytes -= expectedBytes;
+                    inFlightCount--;
+                    budgetBytes += expectedBytes;
+                    if (failure == null) {
+                        recordChunk(source, response, maxBytes);
+                        pending.result().complete(new TimedChunk(context.loop().getNanoTime(), response.chunk()));
+                    } else {
+                        pending.result().completeExceptionally(PacedBackfillRequest.toApiException(failure));
+                    }
+                    dispatchRequests();
+                }));
+    }
+
+    private void recordChunk(Address source, TimedChunk response, int maxBytes) {
+        int bytes = response.chunk().payload().length;
+        budgetBytes -= bytes;
+        intervalBulkBytes += bytes;
+        wanBytes += context.isInRegion(source.node()) ? 0 : bytes;
+        sizeRatio += 0.1 * (Math.min(1, (double) bytes / maxBytes) - sizeRatio);
+        bulkDelay.addSample(source, response.sentNanos(), context.loop().getNanoTime());
+    }
+
+    private void closeInterval() {
+        long nowNanos = context.loop().getNanoTime();
+        sources = route.listBackfillSources();
+        bulkDelay.retainSenders(sources.stream().map(Source::address).toList());
+        liveDelay.retainSenders(sources.isEmpty() || liveSender == null ? List.of() : List.of(liveSender));
+        double liveQueueSeconds = liveDelay.closeInterval(false) / NANOS_PER_SECOND;
+        double bulkQueueSeconds = bulkDelay.closeInterval(inFlightCount == 0) / NANOS_PER_SECOND;
+        if (!sources.isEmpty()) {
+            roundTripSeconds = sources.getFirst().getRoundTripNanos() / NANOS_PER_SECOND;
+            controller.addSample(new BulkRateController.Sample(
+                    (nowNanos - intervalStartNanos) / NANOS_PER_SECOND,
+                    roundTripSeconds,
+                    intervalLiveBytes,
+                    intervalBulkBytes,
+                    liveQueueSeconds,
+                    bulkQueueSeconds));
+        }
+        intervalStartNanos = nowNanos;
+        intervalLiveBytes = 0;
+        intervalBulkBytes = 0;
+        failExpiredRequests(nowNanos);
+        dispatchRequests();
+    }
+
+    private void failExpiredRequests(long nowNanos) {
+        for (Deque<Pending> queue : queues.values()) {
+            while (!queue.isEmpty()
+                    && (sources.isEmpty() || nowNanos - queue.getFirst().arrivalNanos() > QUEUE_TIMEOUT.toNanos())) {
+                ApiException failure = sources.isEmpty()
+                        ? describeMissingRoute()
+                        : ApiException.rejected("the link had no capacity for " + QUEUE_TIMEOUT.toSeconds() + " s");
+                queue.removeFirst().result().completeExceptionally(failure);
+            }
+        }
+        queues.values().removeIf(Deque::isEmpty);
+    }
+}

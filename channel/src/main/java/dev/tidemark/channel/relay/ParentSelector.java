@@ -1,0 +1,228 @@
+package dev.tidemark.channel.relay;
+
+import dev.tidemark.channel.log.SegmentLog;
+import dev.tidemark.channel.stream.ProgressTracker;
+import dev.tidemark.channel.stream.Subscriber;
+import dev.tidemark.channel.stream.Subscriber.Source;
+import dev.tidemark.channel.stream.Upstream;
+import dev.tidemark.channel.stream.Upstream.Access;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses a relay's parent from the statuses that it polls. There is no election: every relay applies the same rule,
+ * and a disagreement costs only a second WAN copy or a short delay. Confined to the event loop.
+ */
+final class ParentSelector {
+    private static final long WARM_UP_NANOS = Duration.ofMillis(600).toNanos();
+    private static final long DETOUR_POLL_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** The source to use; if {@code gap}, it does not hold the next record, and no other reachable source does. */
+    record Selection(Source source, boolean gap) {}
+
+    private final RoleContext context;
+    private final SegmentLog log;
+    private final Subscriber subscriber;
+    private final String self;
+    private final long startNanos;
+    private final ProgressTracker peerProgress = new ProgressTracker();
+    private final ProgressTracker logNodeProgress = new ProgressTracker();
+    private List<Source> peers = List.of();
+    private List<Source> currentPeers = List.of();
+
+    /** The sources outside the region's relays: the log nodes, then the WAN relays of other regions. */
+    private List<Source> upstreams = List.of();
+
+    private Access access = Access.NONE;
+    private boolean historyMismatch;
+
+    ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber) {
+        this.context = context;
+        this.log = log;
+        this.subscriber = subscriber;
+        this.self = context.node().name();
+        this.startNanos = context.loop().getNanoTime();
+    }
+
+    Access getAccess() {
+        return access;
+    }
+
+    /** Returns whether a reachable source has a history that conflicts with this relay's. */
+    boolean hasHistoryMismatch() {
+        return historyMismatch;
+    }
+
+    /** Returns the reachable sources that share this relay's history, nearest first. */
+    List<Source> listSources() {
+        return Stream.concat(peers.stream(), upstreams.stream()).toList();
+    }
+
+    void pollSources() {
+        subscriber.pollSources(listPeerNodes(), Role.RELAY);
+        if (isVoting()) {
+            subscriber.pollSources(context.getTopology().listLogNodes(), Role.LOG);
+            if (upstreams.stream().noneMatch(this::isHealthyLogNode)) {
+                subscriber.pollSources(listRemoteRelays(), Role.RELAY);
+            }
+        }
+    }
+
+    /** Returns the best source now, given the present {@code parent}, or empty if none has anything to offer. */
+    Optional<Selection> selectParent(@Nullable Address parent, boolean logWritable) {
+        refreshSources(parent);
+        if (context.loop().getNanoTime() - startNanos < WARM_UP_NANOS) {
+            return Optional.empty();
+        }
+        long headSeqNo = log.getHeadSeqNo();
+        if (upstreams.isEmpty() || !logWritable || !peerProgress.isCurrent(headSeqNo)) {
+            access = Access.NONE;
+        } else {
+            access = upstreams.getFirst().address().role() == Role.LOG ? Access.DIRECT : Access.THROUGH_REGION;
+        }
+        List<Source> preferred = isVoting() ? listPreferredSources(parent) : listLeafSources(parent);
+        List<Source> longestPeers = peers.stream()
+                .filter(peer -> peer.status().getHeadSeqNo() > headSeqNo)
+                .sorted(preferParent(parent)
+                        .thenComparingLong(peer -> -peer.status().getHeadSeqNo()))
+                .toList();
+        // An empty log needs only what the region's replicas may replay, and must take the region's history.
+        if (headSeqNo == 0 && !longestPeers.isEmpty()) {
+            Source peer = longestPeers.getFirst();
+            return Optional.of(new Selection(peer, peer.status().replayStartSeqNo() > 0));
+        }
+        // Without a preferred source, a peer that is about to take over the WAN copy still follows this relay.
+        boolean awaitsPeer = access != Access.NONE && preferred.isEmpty();
+        List<Source> fallbacks = Stream.concat(longestPeers.stream(), awaitsPeer ? Stream.empty() : upstreams.stream())
+                .filter(source -> source.status().getHeadSeqNo() > headSeqNo)
+                .toList();
+        return preferred.stream()
+                .filter(source -> source.status().canServe(headSeqNo))
+                .findFirst()
+                .or(() -> fallbacks.stream()
+                        .filter(source -> source.status().continuesAfter(headSeqNo))
+                        .findFirst())
+                .map(source -> new Selection(source, false))
+                .or(() -> fallbacks.stream().findFirst().map(source -> new Selection(source, true)));
+    }
+
+    /** Returns the upstreams if this relay is to pull the WAN copy, otherwise the peers that pull it or soon will. */
+    private List<Source> listPreferredSources(@Nullable Address parent) {
+        List<String> voters = listVotingRelays();
+        List<Source> eligible = currentPeers.stream()
+                .filter(peer -> peer.status().upstream().access() != Access.NONE)
+                .sorted(Comparator.comparing(peer -> peer.status().upstream().access()))
+                .toList();
+        if (access != Access.NONE) {
+            if (eligible.isEmpty()) {
+                return upstreams;
+            }
+            Source best = eligible.getFirst();
+            int order = access.compareTo(best.status().upstream().access());
+            boolean outranksPeers = order < 0
+                    || (order == 0
+                            && voters.indexOf(self)
+                                    < voters.indexOf(best.address().node()));
+            boolean pulling =
+                    upstreams.stream().anyMatch(source -> source.address().equals(parent));
+            // The WAN copy is handed over only once the successor receives its own.
+            if (outranksPeers || (pulling && !best.status().upstream().leader())) {
+                return upstreams;
+            }
+        }
+        return eligible.stream()
+                .filter(peer -> !peer.status().upstream().path().contains(self))
+                .sorted(Comparator.comparing(peer -> !peer.status().upstream().leader()))
+                .toList();
+    }
+
+    private List<Source> listLeafSources(@Nullable Address parent) {
+        List<Source> sources = new ArrayList<>(currentPeers);
+        Collections.rotate(
+                sources,
+                context.getTopology()
+                        .listNodes(context.node().region(), Role.RELAY)
+                        .indexOf(self));
+        sources.sort(preferParent(parent));
+        return sources;
+    }
+
+    private void refreshSources(@Nullable Address parent) {
+        long nowNanos = context.loop().getNanoTime();
+        historyMismatch = false;
+        peers = listCompatibleSources(listPeerNodes(), Role.RELAY);
+        currentPeers = peerProgress.selectCurrent(peers, log.getHeadSeqNo(), nowNanos);
+        if (!isVoting()) {
+            upstreams = List.of();
+            return;
+        }
+        List<Source> logNodes = listCompatibleSources(context.getTopology().listLogNodes(), Role.LOG);
+        Stream<Source> direct = logNodeProgress.selectCurrent(logNodes, 0, nowNanos).stream()
+                .sorted(Comparator.comparing(
+                                (Source source) -> !source.status().upstream().leader())
+                        .thenComparing(preferParent(parent)));
+        Stream<Source> detours = listCompatibleSources(listRemoteRelays(), Role.RELAY).stream()
+                .filter(this::isDetour)
+                .sorted(preferParent(parent)
+                        .thenComparingLong(source -> source.getRoundTripNanos()
+                                + source.status().upstream().roundTripNanos()));
+        upstreams = Stream.concat(direct, detours).toList();
+    }
+
+    private List<Source> listCompatibleSources(List<String> nodes, Role role) {
+        List<Source> live = subscriber.listLiveSources(nodes, role);
+        List<Source> compatible = live.stream()
+                .filter(source -> !source.conflictsWith(log.getHistory(), log.getHeadSeqNo()))
+                .toList();
+        historyMismatch |= compatible.size() < live.size();
+        return compatible;
+    }
+
+    /** A path through this region would be a cycle. */
+    private boolean isDetour(Source source) {
+        Upstream upstream = source.status().upstream();
+        return upstream.connected()
+                && upstream.leader()
+                && upstream.path().stream().noneMatch(context::isInRegion);
+    }
+
+    private boolean isHealthyLogNode(Source source) {
+        return source.address().role() == Role.LOG
+                && source.status().canServe(log.getHeadSeqNo())
+                && context.loop().getNanoTime() - source.receivedNanos() < DETOUR_POLL_SILENCE_NANOS;
+    }
+
+    private static Comparator<Source> preferParent(@Nullable Address parent) {
+        return Comparator.comparing(source -> !source.address().equals(parent));
+    }
+
+    private boolean isVoting() {
+        return listVotingRelays().contains(self);
+    }
+
+    private List<String> listVotingRelays() {
+        return context.getTopology().listVotingRelays(context.node().region());
+    }
+
+    private List<String> listPeerNodes() {
+        return listVotingRelays().stream().filter(node -> !node.equals(self)).toList();
+    }
+
+    private List<String> listRemoteRelays() {
+        Topology topology = context.getTopology();
+        return topology.listRegions().stream()
+                .filter(region -> !region.equals(context.node().region()))
+                .flatMap(region -> topology.listVotingRelays(region).stream())
+                .toList();
+    }
+}

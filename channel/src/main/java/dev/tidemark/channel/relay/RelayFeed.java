@@ -1,0 +1,294 @@
+package dev.tidemark.channel.relay;
+
+import dev.tidemark.channel.backfill.BackfillForwarder;
+import dev.tidemark.channel.log.SegmentLog;
+import dev.tidemark.channel.stream.HoleRepair;
+import dev.tidemark.channel.stream.InboundStream;
+import dev.tidemark.channel.stream.Publisher;
+import dev.tidemark.channel.stream.StreamMessages.EndReason;
+import dev.tidemark.channel.stream.StreamMessages.StartPointRequest;
+import dev.tidemark.channel.stream.Subscriber;
+import dev.tidemark.channel.stream.Subscriber.Source;
+import dev.tidemark.channel.stream.Upstream;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fills a relay's log from its best parent, and serves that log to others. Confined to the event loop. */
+final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayFeed.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration SELECT_INTERVAL = Duration.ofMillis(50);
+
+    /** Covers 1 Gbit/s on a round trip of 250 ms, plus queueing and an fsync. */
+    private static final long WINDOW_BYTES = 48 << 20;
+
+    /** Long enough to poll the other regions for the missing records. */
+    private static final long GAP_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
+
+    private final RoleContext context;
+    private final SegmentLog log;
+    private final Consumer<Catalog> catalogListener;
+    private final Publisher publisher;
+    private final Subscriber subscriber;
+    private final ParentSelector selector;
+    private final HoleRepair repair;
+    private final BackfillForwarder forwarder;
+    private final List<EventLoop.Timer> timers;
+
+    /** The established stream. It stays open until its successor is established, so that a switch costs no lag. */
+    private @Nullable InboundStream active;
+
+    private @Nullable InboundStream successor;
+    private Upstream upstream = Upstream.NONE;
+    private long gaplessNanos;
+    private boolean fetchingStartPoint;
+    private long liveWanBytes;
+    private long gapCount;
+
+    /** {@code catalogListener} receives each new catalog before the log syncs its tick. */
+    RelayFeed(RoleContext context, SegmentLog log, Consumer<Catalog> catalogListener) {
+        this.context = context;
+        this.log = log;
+        this.catalogListener = catalogListener;
+        gaplessNanos = context.loop().getNanoTime();
+        publisher = new Publisher(context, log, () -> upstream);
+        subscriber = new Subscriber(context);
+        selector = new ParentSelector(context, log, subscriber);
+        repair = new HoleRepair(log, subscriber);
+        forwarder = new BackfillForwarder(context, this);
+        timers = List.of(
+                context.loop().schedulePeriodically(POLL_INTERVAL, selector::pollSources),
+                context.loop().schedulePeriodically(SELECT_INTERVAL, this::updateParent));
+        observeCatalog();
+    }
+
+    LinkStatus getLinkStatus() {
+        List<String> route = upstream.connected()
+                ? upstream.path().stream()
+                        .filter(node -> !context.isInRegion(node))
+                        .toList()
+                : List.of();
+        Topology topology = context.getTopology();
+        String parentRegion = route.stream()
+                .findFirst()
+                .flatMap(topology::findNode)
+                .map(NodeSpec::region)
+                .orElse(upstream.connected() ? topology.homeRegion() : null);
+        return new LinkStatus(
+                findParent().map(source -> source.address().node()).orElse(null),
+                parentRegion,
+                route,
+                log.getHeadSeqNo(),
+                liveWanBytes,
+                forwarder.getWanBytes(),
+                gapCount,
+                selector.hasHistoryMismatch());
+    }
+
+    @Override
+    public long getAvailableBytes() {
+        return WINDOW_BYTES - log.getUnsyncedBytes();
+    }
+
+    @Override
+    public void onArrival(InboundStream stream, long sentNanos, long payloadBytes) {
+        if (stream.equals(successor)) {
+            closeStream(active);
+            active = stream;
+            successor = null;
+            LOG.info(
+                    "receiving from {} {} after seqNo {}",
+                    stream.getSource().role(),
+                    stream.getSource().node(),
+                    log.getHeadSeqNo());
+        }
+        if (!context.isInRegion(stream.getSource().node())) {
+            liveWanBytes += payloadBytes;
+        }
+        forwarder.recordLiveArrival(stream.getSource(), sentNanos, payloadBytes);
+    }
+
+    @Override
+    public void onBatch(InboundStream stream, Batch batch) {
+        long seqNo = batch.lastSeqNo();
+        if (batch.firstSeqNo() == log.getHeadSeqNo() + 1) {
+            publisher.publishBatch(batch);
+            if (batch.hasCatalog()) {
+                observeCatalog();
+            }
+        } else if (seqNo > log.getHeadSeqNo() || log.getHistory().conflictsWith(seqNo, stream.getHistory(), seqNo)) {
+            // The predecessor advanced the log past the position at which the source compared histories, so the
+            // overlap is compared here.
+            stream.close();
+        }
+    }
+
+    @Override
+    public void onEnd(InboundStream stream, EndReason reason) {
+        LOG.info("the subscription to {} ended: {}", stream.getSource().node(), reason);
+    }
+
+    @Override
+    public Optional<String> findWanPeer() {
+        return upstream.path().stream().takeWhile(context::isInRegion).reduce((_, farther) -> farther);
+    }
+
+    @Override
+    public List<Source> listBackfillSources() {
+        Optional<Source> parent = findParent().filter(_ -> upstream.leader());
+        if (parent.isEmpty() || parent.get().address().role() == Role.RELAY) {
+            return parent.stream().toList();
+        }
+        List<Source> followers = selector.listSources().stream()
+                .filter(source -> source.address().role() == Role.LOG
+                        && !source.status().upstream().leader())
+                .toList();
+        return followers.isEmpty() ? List.of(parent.get()) : followers;
+    }
+
+    @Override
+    public void close() {
+        timers.forEach(EventLoop.Timer::cancel);
+        forwarder.close();
+        subscriber.close();
+        publisher.close();
+    }
+
+    private void updateParent() {
+        InboundStream newest = successor != null ? successor : active;
+        Address parent = newest == null ? null : newest.getSource();
+        boolean hadMismatch = selector.hasHistoryMismatch();
+        boolean logWritable = !log.isFailing() && log.getUnsyncedBytes() < WINDOW_BYTES / 2;
+        ParentSelector.Selection selection =
+                selector.selectParent(parent, logWritable).orElse(null);
+        if (selector.hasHistoryMismatch() && !hadMismatch) {
+            LOG.error(
+                    "a source has a history that conflicts with this relay's at seqNo {}; it is not used",
+                    log.getHeadSeqNo());
+        }
+        long nowNanos = context.loop().getNanoTime();
+        if (selection == null || !selection.gap()) {
+            gaplessNanos = nowNanos;
+        }
+        if (selection != null && !selection.gap()) {
+            subscribeTo(selection.source().address());
+        } else if (selection != null && (nowNanos - gaplessNanos > GAP_DELAY_NANOS || isEmptyAndLocal(selection))) {
+            restartAfterGap(selection.source().address());
+        }
+        upstream = describeUpstream();
+        repair.startRepair(upstream.leader() ? selector.listSources() : listLocalSources());
+    }
+
+    private boolean isEmptyAndLocal(ParentSelector.Selection selection) {
+        return log.getHeadSeqNo() == 0 && isPeer(selection.source().address());
+    }
+
+    private List<Source> listLocalSources() {
+        return selector.listSources().stream()
+                .filter(source -> isPeer(source.address()))
+                .toList();
+    }
+
+    private void subscribeTo(Address source) {
+        if (isOpenTo(active, source)) {
+            closeStream(successor);
+            successor = null;
+        } else if (!isOpenTo(successor, source)) {
+            closeStream(successor);
+            successor = subscriber.openStream(source, log.getHeadSeqNo(), log.getHistory(), null, this);
+        }
+    }
+
+    private void restartAfterGap(Address source) {
+        if (fetchingStartPoint) {
+            return;
+        }
+        fetchingStartPoint = true;
+        long headSeqNo = log.getHeadSeqNo();
+        StartPointRequest request = new StartPointRequest(headSeqNo, isPeer(source));
+        subscriber.fetchStartPoint(source, request, log.getHistory(), start -> {
+            fetchingStartPoint = false;
+            if (start.isEmpty() || log.getHeadSeqNo() != headSeqNo) {
+                return;
+            }
+            LOG.warn(
+                    "no source retains seqNo {}; restarting after seqNo {} from {}",
+                    headSeqNo + 1,
+                    start.get().afterSeqNo(),
+                    source.node());
+            closeStream(active);
+            closeStream(successor);
+            gapCount += headSeqNo > 0 || !isPeer(source) ? 1 : 0;
+            gaplessNanos = context.loop().getNanoTime();
+            publisher.resetLog(start.get());
+            observeCatalog();
+            subscribeTo(source);
+        });
+    }
+
+    private Upstream describeUpstream() {
+        Source parent = findParent().orElse(null);
+        if (parent == null
+                || parent.status().upstream().path().contains(context.node().name())) {
+            return new Upstream(false, false, selector.getAccess(), List.of(), 0);
+        }
+        Upstream above = parent.status().upstream();
+        List<String> path = new ArrayList<>(above.path());
+        if (parent.address().role() == Role.RELAY) {
+            path.addFirst(parent.address().node());
+        }
+        return new Upstream(
+                above.connected(),
+                !isPeer(parent.address()),
+                selector.getAccess(),
+                List.copyOf(path),
+                above.roundTripNanos() + parent.getRoundTripNanos());
+    }
+
+    /** Returns the source of the active stream, while it is reachable. */
+    private Optional<Source> findParent() {
+        InboundStream stream = active;
+        if (stream == null || stream.isClosed()) {
+            return Optional.empty();
+        }
+        Address address = stream.getSource();
+        return subscriber.listLiveSources(List.of(address.node()), address.role()).stream()
+                .findFirst();
+    }
+
+    private void observeCatalog() {
+        Catalog catalog = log.getCheckpoint().catalog();
+        context.membership().observeCatalog(catalog);
+        forwarder.applySettings(catalog.settings());
+        catalogListener.accept(catalog);
+    }
+
+    private boolean isPeer(Address source) {
+        return source.role() == Role.RELAY && context.isInRegion(source.node());
+    }
+
+    private static boolean isOpenTo(@Nullable InboundStream stream, Address source) {
+        return stream != null && !stream.isClosed() && stream.getSource().equals(source);
+    }
+
+    private static void closeStream(@Nullable InboundStream stream) {
+        if (stream != null) {
+            stream.close();
+        }
+    }
+}

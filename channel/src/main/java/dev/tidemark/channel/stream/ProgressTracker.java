@@ -1,0 +1,40 @@
+package dev.tidemark.channel.stream;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Tells which members of a group of sources lag: those that have not reached the position that the group's longest log
+ * had a short time ago. An idle group has none. Not thread-safe.
+ */
+public final class ProgressTracker {
+    /** Longer than the age of a polled status, even if one poll is lost. */
+    private static final long MAX_LAG_NANOS = Duration.ofMillis(400).toNanos();
+
+    private record Sample(long nanoTime, long headSeqNo) {}
+
+    private final Deque<Sample> samples = new ArrayDeque<>();
+    private long requiredSeqNo;
+
+    /** Records the heads of the group, and returns the members that do not lag. */
+    public List<Subscriber.Source> selectCurrent(List<Subscriber.Source> group, long ownHeadSeqNo, long nowNanos) {
+        long headSeqNo = group.stream()
+                .mapToLong(source -> source.status().getHeadSeqNo())
+                .reduce(ownHeadSeqNo, Math::max);
+        samples.addLast(new Sample(nowNanos, headSeqNo));
+        while (nowNanos - samples.getFirst().nanoTime() >= MAX_LAG_NANOS) {
+            requiredSeqNo = samples.removeFirst().headSeqNo();
+        }
+        // The longest log may have left the group.
+        requiredSeqNo = Math.min(requiredSeqNo, headSeqNo);
+        return group.stream()
+                .filter(source -> isCurrent(source.status().getHeadSeqNo()))
+                .toList();
+    }
+
+    public boolean isCurrent(long headSeqNo) {
+        return headSeqNo >= requiredSeqNo;
+    }
+}
