@@ -1,0 +1,63 @@
+package dev.tidemark.gateway;
+
+import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.channel.uplink.RoutingHomeClient;
+import dev.tidemark.gateway.admin.ClusterRoutes;
+import dev.tidemark.gateway.admin.HealthRoutes;
+import dev.tidemark.gateway.admin.HomeCalls;
+import dev.tidemark.gateway.admin.IndexRoutes;
+import dev.tidemark.gateway.admin.RebuildRoutes;
+import dev.tidemark.gateway.http.HttpServer;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.read.RegionReadExecutor;
+import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.gateway.region.ReadProtocol;
+import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.gateway.write.WriteRoutes;
+import dev.tidemark.transport.RoleContext;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The HTTP API of one node. It keeps no state on disk. */
+public final class GatewayRole implements AutoCloseable {
+    private final ExecutorService workers = Executors.newFixedThreadPool(
+            Math.max(2, Runtime.getRuntime().availableProcessors()),
+            Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
+    private final HttpServer server;
+
+    GatewayRole(RoleContext context, HomeClient home, RegionReader reader) {
+        RegionWaiter waiter = new RegionWaiter(reader, context.loop());
+        ReadProtocol protocol = new ReadProtocol(context.settings());
+        HomeCalls homeCalls = new HomeCalls(home, context.settings().get(GatewaySettings.WRITE_TIMEOUT));
+        // Routes are matched in this order, so the most frequent come first.
+        List<Route> routes = new ArrayList<>();
+        routes.addAll(new WriteRoutes(context, home, waiter, workers).listRoutes());
+        routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol).listRoutes());
+        routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
+        routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());
+        routes.addAll(new ClusterRoutes(context, home, reader, workers).listRoutes());
+        InetSocketAddress address = new InetSocketAddress(
+                context.node().resolveBindHost(context.settings()),
+                context.node().httpPort());
+        server = new HttpServer(address, routes, context.settings(), workers, context.metrics());
+    }
+
+    public static GatewayRole start(RoleContext context, Path directory) {
+        HomeClient home = new RoutingHomeClient(context);
+        return new GatewayRole(context, home, RegionReadExecutor.start(context, home));
+    }
+
+    int getPort() {
+        return server.getPort();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        workers.shutdown();
+    }
+}

@@ -1,0 +1,205 @@
+package dev.tidemark.gateway.http;
+
+import dev.tidemark.core.ApiException;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, from its header to its response. The methods run on the connection's I/O thread; {@link #getResponse}
+ * completes on any thread, and never exceptionally.
+ */
+final class HttpExchange {
+    /** A larger body is decompressed and parsed on a worker thread. */
+    private static final int MAX_INLINE_BODY_BYTES = 8 * 1024;
+
+    private static final Set<String> CONTENT_ENCODINGS = Set.of("identity", "gzip", "x-gzip", "deflate");
+    private static final Set<String> MEDIA_TYPES = Set.of(
+            "application/json",
+            "application/x-ndjson",
+            "application/vnd.opensearch+json",
+            "application/vnd.opensearch+x-ndjson");
+
+    /** What the exchanges of one server share. */
+    record Environment(RouteTable routes, RequestBudget budget, long maxRequestBytes, Executor workers) {}
+
+    /** A request that passed the checks on its header and has not started. */
+    private record Admission(
+            RequestTarget target,
+            Route route,
+            String encoding,
+            RequestBudget.Reservation reservation,
+            BodyBuffer body) {}
+
+    private final Environment environment;
+    private final HttpRequest head;
+    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<RestResponse> response = new CompletableFuture<>();
+    private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
+    private ResponseFormat format = ResponseFormat.PLAIN;
+    private RequestBudget.@Nullable Reservation reservation;
+    private @Nullable Admission admission;
+    private Access access = Access.READ;
+    private long receivedBytes;
+    private boolean received;
+
+    HttpExchange(Environment environment, HttpRequest head) {
+        this.environment = environment;
+        this.head = head;
+        try {
+            if (head.decoderResult().isSuccess()) {
+                admitRequest();
+            }
+        } catch (ApiException e) {
+            rejectRequest(RestResponse.ofError(e));
+        }
+    }
+
+    private void admitRequest() {
+        RequestTarget target = RequestTarget.parse(head.uri());
+        format = ResponseFormat.parse(head, target.parameters());
+        Route route = environment.routes().findRoute(head.method().name(), target);
+        if (route == null) {
+            rejectRequest(
+                    environment.routes().describeMissingRoute(head.method().name(), target));
+            return;
+        }
+        access = route.access();
+        RouteTable.checkParameters(route, target);
+        long contentLength = HttpUtil.isTransferEncodingChunked(head) ? -1 : HttpUtil.getContentLength(head, 0L);
+        BodyBuffer.checkSize(contentLength, environment.maxRequestBytes());
+        String encoding =
+                head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").toLowerCase(Locale.ROOT);
+        if (!CONTENT_ENCODINGS.contains(encoding)) {
+            throw new ApiException(
+                    415, "illegal_argument_exception", "Content-Encoding [" + encoding + "] is not supported");
+        }
+        reservation = environment.budget().admitRequest(Math.max(contentLength, 0));
+        BodyBuffer body = new BodyBuffer(reservation, environment.maxRequestBytes(), contentLength);
+        admission = new Admission(target, route, encoding, reservation, body);
+    }
+
+    HttpRequest getHead() {
+        return head;
+    }
+
+    Access getAccess() {
+        return access;
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    boolean isReceived() {
+        return received;
+    }
+
+    CompletableFuture<RestResponse> getResponse() {
+        return response;
+    }
+
+    /** Discards {@code chunk} if the request has been rejected. */
+    void receiveContent(ByteBuf chunk, boolean last) {
+        receivedBytes += chunk.readableBytes();
+        received = last;
+        try {
+            if (admission != null) {
+                admission.body().appendBytes(chunk);
+            }
+        } catch (ApiException e) {
+            rejectRequest(RestResponse.ofError(e));
+        }
+    }
+
+    /** Answers a request whose handler has not started. */
+    void rejectRequest(RestResponse rejection) {
+        admission = null;
+        releaseBudget();
+        response.complete(format.formatResponse(rejection));
+    }
+
+    /** Starts the handler if the request is complete, and neither started nor rejected. */
+    void maybeStartHandler() {
+        Admission admitted = admission;
+        if (admitted == null || !received) {
+            return;
+        }
+        admission = null;
+        if (admitted.body().getLength() <= MAX_INLINE_BODY_BYTES
+                && admitted.encoding().equals("identity")) {
+            runHandler(admitted);
+        } else {
+            environment.workers().execute(() -> runHandler(admitted));
+        }
+    }
+
+    private void runHandler(Admission admitted) {
+        CompletableFuture<RestResponse> result;
+        try {
+            result = callHandler(admitted);
+        } catch (RuntimeException e) {
+            result = CompletableFuture.failedFuture(e);
+        }
+        RequestBudget.Reservation share = admitted.reservation();
+        result.whenComplete((value, failure) -> {
+            RestResponse plain = failure == null ? value : RestResponse.ofError(RestResponse.toApiException(failure));
+            share.setBytes(plain.body().length);
+            if (format.changesBody(plain)) {
+                CompletableFuture.supplyAsync(() -> format.formatResponse(plain), environment.workers())
+                        .exceptionally(formatFailure -> plain)
+                        .thenAccept(response::complete);
+            } else {
+                response.complete(plain);
+            }
+        });
+    }
+
+    private CompletableFuture<RestResponse> callHandler(Admission admitted) {
+        BodyBuffer body = admitted.body();
+        if (body.getLength() > 0 && !admitted.encoding().equals("identity")) {
+            body = body.decompress(admitted.encoding());
+        }
+        if (body.getLength() > 0) {
+            if (!admitted.route().acceptsBody()) {
+                throw ApiException.illegalArgument("request [" + head.method() + " "
+                        + admitted.target().path() + "] does not support having a body");
+            }
+            // A web page can send any other type, or none, to a loopback port without a CORS preflight.
+            String contentType = head.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+            if (!MEDIA_TYPES.contains(contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT))) {
+                String problem = contentType.isEmpty() ? "is missing" : "[" + contentType + "] is not supported";
+                return CompletableFuture.completedFuture(
+                        RestResponse.ofProtocolError(406, "Content-Type header " + problem));
+            }
+        }
+        RestRequest request = new RestRequest(
+                head, admitted.target(), admitted.route(), body.toByteArray(), admitted.reservation(), disconnection);
+        return admitted.route().handler().handleRequest(request);
+    }
+
+    /** Reports that the connection is closed. A running handler keeps its share of the budget until it ends. */
+    void abandon() {
+        if (admission != null) {
+            rejectRequest(RestResponse.ofError(ApiException.unavailable("the connection is closed")));
+        }
+        disconnection.complete(null);
+        response.thenRun(this::releaseBudget);
+    }
+
+    void releaseBudget() {
+        if (reservation != null) {
+            reservation.release();
+        }
+    }
+}

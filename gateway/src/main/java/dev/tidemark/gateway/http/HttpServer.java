@@ -1,0 +1,111 @@
+package dev.tidemark.gateway.http;
+
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.gateway.GatewaySettings;
+import dev.tidemark.transport.netty.Sockets;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Serves routes over HTTP/1.1, with bounded connections, requests and memory. */
+public final class HttpServer implements AutoCloseable {
+    private static final int MAX_HEADER_BYTES = 16 * 1024;
+
+    private final EventLoopGroup ioThreads;
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final int maxConnectionCount;
+    private final HttpExchange.Environment environment;
+    private final HttpConnection.Timeouts timeouts;
+    private final HttpMetrics metrics;
+    private final int port;
+
+    /** Starts listening. {@code workers} parses large bodies; the request budget bounds its queue. */
+    public HttpServer(
+            InetSocketAddress address,
+            List<Route> routes,
+            Settings settings,
+            Executor workers,
+            MeterRegistry registry) {
+        RequestBudget budget = new RequestBudget(
+                (long) (Runtime.getRuntime().maxMemory() * settings.get(GatewaySettings.MEMORY_RATIO)),
+                settings.get(GatewaySettings.MAX_REQUEST_COUNT));
+        long maxRequestBytes = Math.min(settings.get(CoreSettings.MAX_REQUEST_BYTES), Integer.MAX_VALUE - 8);
+        environment = new HttpExchange.Environment(new RouteTable(routes), budget, maxRequestBytes, workers);
+        timeouts = new HttpConnection.Timeouts(
+                settings.get(GatewaySettings.IDLE_TIMEOUT), settings.get(GatewaySettings.TRANSFER_TIMEOUT));
+        maxConnectionCount = settings.get(GatewaySettings.MAX_CONNECTION_COUNT);
+        metrics = new HttpMetrics(registry);
+        Gauge.builder("tidemark.http.connections", connectionCount::get).register(registry);
+        Gauge.builder("tidemark.http.inflight.requests", budget::getRequestCount)
+                .register(registry);
+        Gauge.builder("tidemark.http.inflight.bytes", budget::getUsedBytes).register(registry);
+        ioThreads = Sockets.createEventLoopGroup(
+                "http-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+        port = bindSocket(address);
+    }
+
+    private int bindSocket(InetSocketAddress address) {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(ioThreads)
+                .channel(Sockets.getServerChannelType())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptConnection(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            close();
+            String message = "cannot listen for HTTP on " + address + ": "
+                    + binding.cause().getMessage();
+            throw new UncheckedIOException(message, new IOException(binding.cause()));
+        }
+        return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    }
+
+    private void acceptConnection(SocketChannel channel) {
+        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+        if (connectionCount.incrementAndGet() > maxConnectionCount) {
+            channel.close();
+            return;
+        }
+        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_HEADER_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(64 * 1024);
+        channel.pipeline()
+                .addLast(
+                        new HttpRequestDecoder(decoderConfig),
+                        new HttpResponseEncoder(),
+                        new HttpConnection(environment, timeouts, metrics));
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    @Override
+    public void close() {
+        ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,87 @@
+package dev.tidemark.gateway.http;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.filter.TokenFilter;
+
+/** Includes or excludes the JSON properties that match {@code filter_path} patterns. Immutable. */
+final class PathFilter extends TokenFilter {
+    /** The segments of each pattern that remain to be matched below the current property. */
+    private final Set<List<String>> patterns;
+
+    private final boolean inclusive;
+
+    PathFilter(Set<List<String>> patterns, boolean inclusive) {
+        this.patterns = patterns;
+        this.inclusive = inclusive;
+    }
+
+    /** Returns the filters of a {@code filter_path} value, in the order in which they apply. */
+    static List<PathFilter> parseFilters(String filterPath) {
+        List<PathFilter> filters = new ArrayList<>();
+        for (boolean inclusive : new boolean[] {false, true}) {
+            Set<List<String>> patterns = new LinkedHashSet<>();
+            for (String pattern : filterPath.split("\\s*,\\s*", -1)) {
+                if (!pattern.isEmpty() && pattern.startsWith("-") != inclusive) {
+                    patterns.add(List.of(pattern.substring(inclusive ? 0 : 1).split("\\.", -1)));
+                }
+            }
+            if (!patterns.isEmpty()) {
+                filters.add(new PathFilter(patterns, inclusive));
+            }
+        }
+        return filters;
+    }
+
+    @Override
+    public @Nullable TokenFilter includeProperty(String name) {
+        Set<List<String>> remaining = new LinkedHashSet<>();
+        for (List<String> pattern : patterns) {
+            int position = 0;
+            while (position < pattern.size() - 1 && pattern.get(position).equals("**")) {
+                remaining.add(pattern.subList(position++, pattern.size()));
+            }
+            if (matchesWildcards(pattern.get(position), name)) {
+                remaining.add(pattern.subList(position + 1, pattern.size()));
+            }
+        }
+        if (remaining.contains(List.<String>of())) {
+            return inclusive ? INCLUDE_ALL : null;
+        }
+        if (remaining.isEmpty()) {
+            return inclusive ? null : INCLUDE_ALL;
+        }
+        return new PathFilter(remaining, inclusive);
+    }
+
+    @Override
+    public boolean includeEmptyArray(boolean contentsFiltered) {
+        return !inclusive && !contentsFiltered;
+    }
+
+    @Override
+    public boolean includeEmptyObject(boolean contentsFiltered) {
+        return !inclusive && !contentsFiltered;
+    }
+
+    @Override
+    protected boolean _includeScalar() {
+        return !inclusive;
+    }
+
+    private static boolean matchesWildcards(String pattern, String name) {
+        if (pattern.indexOf('*') < 0) {
+            return pattern.equals(name);
+        }
+        String[] parts = pattern.split("\\*", -1);
+        int position = name.startsWith(parts[0]) ? parts[0].length() : -1;
+        for (int i = 1; i < parts.length - 1 && position >= 0; i++) {
+            int start = name.indexOf(parts[i], position);
+            position = start < 0 ? -1 : start + parts[i].length();
+        }
+        return position >= 0 && name.substring(position).endsWith(parts[parts.length - 1]);
+    }
+}

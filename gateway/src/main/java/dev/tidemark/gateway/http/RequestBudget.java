@@ -1,0 +1,88 @@
+package dev.tidemark.gateway.http;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.gateway.GatewaySettings;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the count and the memory of all requests in flight, from their header to the end of their response. */
+final class RequestBudget {
+    /** Requests over this size cannot use the last eighth of the budget, so that bulk loads leave room for searches. */
+    private static final long SMALL_REQUEST_BYTES = 64 * 1024;
+
+    private final long maxBytes;
+    private final int maxRequestCount;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicInteger requestCount = new AtomicInteger();
+
+    RequestBudget(long maxBytes, int maxRequestCount) {
+        this.maxBytes = maxBytes;
+        this.maxRequestCount = maxRequestCount;
+    }
+
+    long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    int getRequestCount() {
+        return requestCount.get();
+    }
+
+    /** Admits a request that announces {@code contentLength} bytes, which count only as they arrive. */
+    Reservation admitRequest(long contentLength) {
+        checkBytes(contentLength, usedBytes.get() + contentLength);
+        if (requestCount.incrementAndGet() > maxRequestCount) {
+            requestCount.decrementAndGet();
+            throw ApiException.rejected("the gateway has reached [" + GatewaySettings.MAX_REQUEST_COUNT.key() + "] of ["
+                    + maxRequestCount + "]");
+        }
+        return new Reservation();
+    }
+
+    private void checkBytes(long requestBytes, long totalBytes) {
+        long limit = requestBytes <= SMALL_REQUEST_BYTES ? maxBytes : maxBytes - maxBytes / 8;
+        if (totalBytes > limit) {
+            String reason = "the request needs [" + requestBytes + "] bytes of memory and other requests use ["
+                    + (totalBytes - requestBytes) + "], but [" + GatewaySettings.MEMORY_RATIO.key() + "] allows ["
+                    + limit + "]";
+            throw requestBytes > limit
+                    ? new ApiException(413, "content_too_long_exception", reason)
+                    : ApiException.rejected(reason);
+        }
+    }
+
+    /** The share of one request. Thread-safe. */
+    final class Reservation {
+        private long reservedBytes;
+        private boolean released;
+
+        synchronized void reserveBytes(long byteCount) {
+            if (released) {
+                return;
+            }
+            try {
+                checkBytes(reservedBytes + byteCount, usedBytes.addAndGet(byteCount));
+            } catch (ApiException e) {
+                usedBytes.addAndGet(-byteCount);
+                throw e;
+            }
+            reservedBytes += byteCount;
+        }
+
+        /** Replaces the reserved amount by the size of a response, which already exists and cannot be refused. */
+        synchronized void setBytes(long byteCount) {
+            if (!released) {
+                usedBytes.addAndGet(byteCount - reservedBytes);
+                reservedBytes = byteCount;
+            }
+        }
+
+        synchronized void release() {
+            if (!released) {
+                setBytes(0);
+                released = true;
+                requestCount.decrementAndGet();
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tidemark.gateway.http;
+
+import dev.tidemark.core.Json;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.filter.FilteringGeneratorDelegate;
+import tools.jackson.core.filter.TokenFilter;
+import tools.jackson.databind.ObjectWriter;
+
+/** How the client asked for the response body: filtered, indented, compressed. */
+record ResponseFormat(List<PathFilter> filters, boolean pretty, boolean gzip) {
+    static final ResponseFormat PLAIN = new ResponseFormat(List.of(), false, false);
+
+    private static final int MIN_GZIP_BYTES = 1024;
+    private static final Pattern ACCEPTS_GZIP = Pattern.compile("(?i)\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
+
+    static ResponseFormat parse(HttpRequest head, Map<String, String> parameters) {
+        String filterPath = parameters.get("filter_path");
+        String encodings = head.headers().get(HttpHeaderNames.ACCEPT_ENCODING);
+        return new ResponseFormat(
+                filterPath == null ? List.of() : PathFilter.parseFilters(filterPath),
+                RestRequest.parseValue("pretty", parameters.getOrDefault("pretty", "false"), RestRequest::parseBoolean),
+                encodings != null && ACCEPTS_GZIP.matcher(encodings).find());
+    }
+
+    boolean changesBody(RestResponse response) {
+        return pretty || !filters.isEmpty() || (gzip && response.body().length >= MIN_GZIP_BYTES);
+    }
+
+    RestResponse formatResponse(RestResponse response) {
+        byte[] body = response.body();
+        if (response.contentType().equals(RestResponse.JSON_TYPE)) {
+            // Errors are not filtered, so that a filter for the expected result cannot hide them.
+            for (PathFilter filter : response.status() < 400 ? filters : List.<PathFilter>of()) {
+                body = copyJson(body, Json.MAPPER.writer(), filter).toByteArray();
+                body = body.length == 0 ? new byte[] {'{', '}'} : body;
+            }
+            if (pretty) {
+                ByteArrayOutputStream indented = copyJson(body, Json.MAPPER.writerWithDefaultPrettyPrinter(), null);
+                indented.write('\n');
+                body = indented.toByteArray();
+            }
+        }
+        return gzip && body.length >= MIN_GZIP_BYTES
+                ? response.withBody(compressBody(body)).withHeader("Content-Encoding", "gzip")
+                : response.withBody(body);
+    }
+
+    private static ByteArrayOutputStream copyJson(byte[] json, ObjectWriter writer, @Nullable PathFilter filter) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (JsonParser parser = Json.MAPPER.createParser(json);
+                JsonGenerator unfiltered = writer.createGenerator(output)) {
+            JsonGenerator generator = filter == null
+                    ? unfiltered
+                    : new FilteringGeneratorDelegate(
+                            unfiltered, filter, TokenFilter.Inclusion.INCLUDE_ALL_AND_PATH, true);
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token.isNumeric()) {
+                    // As text, so that the numbers of a source keep their precision and notation.
+                    generator.writeNumber(parser.getString());
+                } else if (token == JsonToken.VALUE_STRING) {
+                    generator.writeString(parser.getString());
+                } else {
+                    generator.copyCurrentEvent(parser);
+                }
+            }
+        }
+        return output;
+    }
+
+    private static byte[] compressBody(byte[] body) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream(body.length / 3);
+        try (GZIPOutputStream gzipOutput = new GZIPOutputStream(output, 8192) {
+            {
+                def.setLevel(Deflater.BEST_SPEED);
+            }
+        }) {
+            gzipOutput.write(body);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.toByteArray();
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tidemark.gateway.http;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One endpoint.
+ *
+ * @param segments literal path segments, and variables such as {@code {index}}
+ * @param parameters the query parameters that it accepts, besides those that every route accepts
+ */
+public record Route(
+        List<String> methods,
+        List<String> segments,
+        Access access,
+        boolean acceptsBody,
+        Set<String> parameters,
+        Handler handler) {
+
+    /** The parameters that every route accepts. */
+    public static final Set<String> COMMON_PARAMETERS = Set.of("pretty", "human", "error_trace", "filter_path");
+
+    /** The {@code parameters} of a route whose handler itself refuses those that it does not know. */
+    public static final Set<String> CHECKED_BY_HANDLER = Set.of("*");
+
+    /** Answers a request without blocking. It may throw, or fail with, an {@code ApiException}. */
+    public interface Handler {
+        CompletableFuture<RestResponse> handleRequest(RestRequest request);
+    }
+
+    /** Creates a route that takes no body, from a {@code signature} such as {@code "GET|HEAD /{index}"}. */
+    public static Route of(String signature, Access access, Set<String> parameters, Handler handler) {
+        int space = signature.indexOf(' ');
+        List<String> methods = List.of(signature.substring(0, space).split("\\|"));
+        return new Route(
+                methods,
+                RequestTarget.parse(signature.substring(space + 1)).segments(),
+                access,
+                false,
+                parameters,
+                handler);
+    }
+
+    public static Set<String> addParameters(Set<String> parameters, String... names) {
+        Set<String> union = new HashSet<>(parameters);
+        union.addAll(List.of(names));
+        return union;
+    }
+
+    boolean acceptsParameter(String name) {
+        return parameters.contains(name) || COMMON_PARAMETERS.contains(name) || parameters.equals(CHECKED_BY_HANDLER);
+    }
+
+    public Route withBody() {
+        return new Route(methods, segments, access, true, parameters, handler);
+    }
+
+    /** Index names never start with an underscore, so no path matches both {@code {index}} and a literal. */
+    boolean matchesPath(List<String> path) {
+        if (path.size() != segments.size()) {
+            return false;
+        }
+        for (int i = segments.size() - 1; i >= 0; i--) {
+            String segment = segments.get(i);
+            boolean matches = segment.charAt(0) == '{'
+                    ? !path.get(i).isEmpty() && (i > 0 || path.get(i).charAt(0) != '_')
+                    : segment.equals(path.get(i));
+            if (!matches) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

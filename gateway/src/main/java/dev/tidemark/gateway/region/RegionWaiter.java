@@ -1,0 +1,86 @@
+package dev.tidemark.gateway.region;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.read.ReadPoint;
+import dev.tidemark.gateway.read.ReadResult;
+import dev.tidemark.gateway.read.RegionReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Waits for this region to reach a state. Cancelling a returned future ends its wait. Thread-safe. */
+public final class RegionWaiter {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration MAX_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+
+    private final RegionReader reader;
+    private final EventLoop loop;
+
+    public RegionWaiter(RegionReader reader, EventLoop loop) {
+        this.reader = reader;
+        this.loop = loop;
+    }
+
+    /** Returns the named index or throws status 404; without a name, returns all indexes. */
+    public static List<IndexMetadata> selectIndexes(Catalog catalog, @Nullable String indexName) {
+        return indexName == null ? catalog.indexes() : List.of(catalog.getIndex(indexName));
+    }
+
+    /** Returns the current read point, or fails with status 503. */
+    public CompletableFuture<ReadPoint> fetchReadPoint() {
+        return fetchReadPoint(FreshnessDemand.NONE);
+    }
+
+    private CompletableFuture<ReadPoint> fetchReadPoint(FreshnessDemand demand) {
+        return reader.read(demand, _ -> CompletableFuture.completedFuture(true)).thenApply(ReadResult::point);
+    }
+
+    /** Waits for a read point at or past {@code seqNo}, also while the region is stale; else fails with status 504. */
+    public CompletableFuture<ReadPoint> awaitWatermark(long seqNo, Duration timeout) {
+        FreshnessDemand demand = new FreshnessDemand(
+                seqNo, null, timeout.compareTo(MAX_ATTEMPT_TIMEOUT) < 0 ? timeout : MAX_ATTEMPT_TIMEOUT);
+        CompletableFuture<ReadPoint> lastPoint =
+                pollUntil(() -> fetchReadPoint(demand), point -> point.tick().seqNo() >= seqNo, timeout);
+        CompletableFuture<ReadPoint> result = lastPoint.handle((point, failure) -> {
+            if (failure != null || point.tick().seqNo() < seqNo) {
+                throw new ApiException(
+                        504,
+                        "timeout_exception",
+                        "the watermark of this region did not reach [" + seqNo + "] within [" + timeout.toMillis()
+                                + "ms]");
+            }
+            return point;
+        });
+        result.whenComplete((_, _) -> lastPoint.cancel(false));
+        return result;
+    }
+
+    /** Repeats {@code probe} until its value meets {@code condition} or the time is up, and returns its last outcome. */
+    public <T> CompletableFuture<T> pollUntil(
+            Supplier<CompletableFuture<T>> probe, Predicate<T> condition, Duration timeout) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        runProbe(probe, condition, loop.getNanoTime() + timeout.toNanos(), result);
+        return result;
+    }
+
+    private <T> void runProbe(
+            Supplier<CompletableFuture<T>> probe, Predicate<T> condition, long deadline, CompletableFuture<T> result) {
+        probe.get().whenComplete((value, failure) -> {
+            boolean expired = result.isDone() || loop.getNanoTime() - deadline >= 0;
+            if (failure == null && (expired || condition.test(value))) {
+                result.complete(value);
+            } else if (expired) {
+                result.completeExceptionally(failure);
+            } else {
+                loop.schedule(POLL_INTERVAL, () -> runProbe(probe, condition, deadline, result));
+            }
+        });
+    }
+}

@@ -1,0 +1,64 @@
+package dev.tidemark.gateway.region;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.ShardId;
+import java.util.List;
+
+/**
+ * Counts the replicas of the generations that serve in a region.
+ *
+ * @param availableShardCount the shards with at least one replica that can answer
+ * @param currentCount the replicas that follow the stream and have reached the read point
+ * @param recoveringCount the other replicas that a live node reports
+ * @param missingCount the replicas that no live node reports
+ */
+public record ShardHealth(
+        int shardCount, int availableShardCount, int currentCount, int recoveringCount, int missingCount) {
+
+    public static ShardHealth countReplicas(List<IndexMetadata> indexes, RegionStatus status) {
+        int shardCount = 0;
+        int availableShardCount = 0;
+        int currentCount = 0;
+        int reportedCount = 0;
+        int placedCount = 0;
+        for (IndexMetadata index : indexes) {
+            Generation generation = index.getActiveGeneration(status.region());
+            for (ShardId shard : index.listShards(generation)) {
+                List<String> nodes = generation.listReplicaNodes(status.region(), shard.shardNumber());
+                List<ReplicaStatus> reported = nodes.stream()
+                        .flatMap(node -> status.replicas().getOrDefault(node, List.of()).stream())
+                        .filter(replica -> replica.shard().equals(shard))
+                        .toList();
+                List<ReplicaStatus> serving = reported.stream()
+                        .filter(replica -> replica.state() != ReplicaStatus.State.FAILED
+                                && replica.getNewestHeldSeqNo()
+                                        >= status.point().seqNo())
+                        .toList();
+                shardCount++;
+                availableShardCount += serving.isEmpty() ? 0 : 1;
+                currentCount += (int) serving.stream()
+                        .filter(replica -> replica.state() == ReplicaStatus.State.FOLLOWING)
+                        .count();
+                reportedCount += reported.size();
+                placedCount += nodes.size();
+            }
+        }
+        return new ShardHealth(
+                shardCount,
+                availableShardCount,
+                currentCount,
+                reportedCount - currentCount,
+                placedCount - reportedCount);
+    }
+
+    public boolean isAvailable() {
+        return availableShardCount == shardCount;
+    }
+
+    public int getReplicaCount() {
+        return currentCount + recoveringCount + missingCount;
+    }
+}

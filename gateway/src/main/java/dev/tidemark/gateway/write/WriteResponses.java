@@ -1,0 +1,98 @@
+package dev.tidemark.gateway.write;
+
+import dev.tidemark.core.ApiError;
+import dev.tidemark.core.Json;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.home.api.WriteResult;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.ByteArrayBuilder;
+
+/** Writes the results of writes as OpenSearch does. */
+final class WriteResponses {
+    private static final String ONE_SHARD = "{\"total\":1,\"successful\":1,\"failed\":0}";
+    private static final String NO_SHARD = "{\"total\":0,\"successful\":0,\"failed\":0}";
+
+    private WriteResponses() {}
+
+    static RestResponse formatSingleResult(WriteItem item, WriteResult result, boolean forcedRefresh) {
+        ApiError error = result.error();
+        if (error != null) {
+            return RestResponse.ofError(error.toException());
+        }
+        ByteArrayBuilder output = new ByteArrayBuilder(256);
+        try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
+            json.writeStartObject();
+            writeResultFields(json, item, result, forcedRefresh);
+            json.writeEndObject();
+        }
+        RestResponse response = RestResponse.ofJson(result.getHttpStatus(), output.toByteArray());
+        return result.outcome() == WriteResult.Outcome.CREATED
+                ? response.withHeader(
+                        "Location",
+                        "/" + encodeSegment(item.indexName()) + "/_doc/" + encodeSegment(String.valueOf(item.id())))
+                : response;
+    }
+
+    private static String encodeSegment(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    static RestResponse formatBulkResults(
+            List<WriteItem> items, List<WriteResult> results, boolean forcedRefresh, long tookMs) {
+        ByteArrayBuilder output = new ByteArrayBuilder(Math.min(items.size(), 512) * 200);
+        try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
+            json.writeStartObject().writeNumberProperty("took", tookMs);
+            json.writeBooleanProperty("errors", results.stream().anyMatch(result -> result.error() != null));
+            json.writeArrayPropertyStart("items");
+            for (int i = 0; i < items.size(); i++) {
+                json.writeStartObject().writeObjectPropertyStart(getActionName(items.get(i)));
+                writeResultFields(json, items.get(i), results.get(i), forcedRefresh);
+                json.writeNumberProperty("status", results.get(i).getHttpStatus());
+                json.writeEndObject().writeEndObject();
+            }
+            json.writeEndArray().writeEndObject();
+        }
+        return RestResponse.ofJson(200, output.toByteArray());
+    }
+
+    private static void writeResultFields(
+            JsonGenerator json, WriteItem item, WriteResult result, boolean forcedRefresh) {
+        json.writeStringProperty("_index", item.indexName()).writeStringProperty("_id", item.id());
+        ApiError error = result.error();
+        if (error != null) {
+            json.writeObjectPropertyStart("error");
+            json.writeStringProperty("type", error.type()).writeStringProperty("reason", error.reason());
+            json.writeEndObject();
+            return;
+        }
+        json.writeNumberProperty("_version", result.version()).writeStringProperty("result", getResultName(result));
+        if (forcedRefresh) {
+            json.writeBooleanProperty("forced_refresh", true);
+        }
+        json.writeName("_shards").writeRawValue(result.outcome() == WriteResult.Outcome.NOOP ? NO_SHARD : ONE_SHARD);
+        json.writeNumberProperty("_seq_no", result.seqNo()).writeNumberProperty("_primary_term", 1);
+    }
+
+    private static String getActionName(WriteItem item) {
+        return switch (item.type()) {
+            case INDEX -> "index";
+            case CREATE -> "create";
+            case UPDATE -> "update";
+            case DELETE -> "delete";
+        };
+    }
+
+    private static String getResultName(WriteResult result) {
+        return switch (result.outcome()) {
+            case CREATED -> "created";
+            case UPDATED -> "updated";
+            case DELETED -> "deleted";
+            case NOT_FOUND -> "not_found";
+            case NOOP -> "noop";
+            case FAILED -> throw new IllegalStateException("a failed result has no error");
+        };
+    }
+}

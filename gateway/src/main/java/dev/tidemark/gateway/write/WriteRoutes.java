@@ -1,0 +1,149 @@
+package dev.tidemark.gateway.write;
+
+import static dev.tidemark.gateway.http.Access.WRITE;
+
+import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.core.ApiError;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.gateway.GatewaySettings;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The endpoints that write documents. */
+public final class WriteRoutes {
+    private static final Set<String> REQUEST_PARAMETERS = Set.of("refresh", "timeout");
+    private static final Set<String> CONDITION_PARAMETERS =
+            Set.of("version", "version_type", "if_seq_no", "if_primary_term");
+
+    private final WriteForwarder forwarder;
+    private final RegionWaiter waiter;
+    private final EventLoop loop;
+    private final Executor workers;
+    private final WriteItemBuilder.Limits limits;
+    private final Duration defaultTimeout;
+
+    /** The value of the {@code refresh} parameter. Both kinds of refresh wait for the next read point. */
+    private enum Refresh {
+        FALSE,
+        TRUE,
+        WAIT_FOR;
+
+        static Refresh parse(String text) {
+            return switch (text) {
+                case "false" -> FALSE;
+                case "", "true" -> TRUE;
+                case "wait_for" -> WAIT_FOR;
+                default -> throw new IllegalArgumentException("expected [true], [false] or [wait_for]");
+            };
+        }
+    }
+
+    public WriteRoutes(RoleContext context, HomeClient home, RegionWaiter waiter, Executor workers) {
+        this.defaultTimeout = context.settings().get(GatewaySettings.WRITE_TIMEOUT);
+        this.forwarder = new WriteForwarder(home, context.loop(), defaultTimeout);
+        this.limits = WriteItemBuilder.Limits.of(context.settings());
+        this.loop = context.loop();
+        this.waiter = waiter;
+        this.workers = workers;
+    }
+
+    public List<Route> listRoutes() {
+        return List.of(
+                Route.of("POST|PUT /_bulk", WRITE, REQUEST_PARAMETERS, this::executeBulk)
+                        .withBody(),
+                Route.of("POST|PUT /{index}/_bulk", WRITE, REQUEST_PARAMETERS, this::executeBulk)
+                        .withBody(),
+                createSingleRoute("PUT|POST /{index}/_doc/{id}", WriteOperation.Type.INDEX, "op_type", "require_alias"),
+                createSingleRoute("POST /{index}/_doc", WriteOperation.Type.INDEX, "op_type", "require_alias"),
+                createSingleRoute("PUT|POST /{index}/_create/{id}", WriteOperation.Type.CREATE, "op_type"),
+                createSingleRoute(
+                        "POST /{index}/_update/{id}",
+                        WriteOperation.Type.UPDATE,
+                        "retry_on_conflict",
+                        "require_alias",
+                        "_source"),
+                createSingleRoute("DELETE /{index}/_doc/{id}", WriteOperation.Type.DELETE));
+    }
+
+    private Route createSingleRoute(String signature, WriteOperation.Type type, String... extraOptions) {
+        Set<String> options = Route.addParameters(CONDITION_PARAMETERS, extraOptions);
+        Set<String> parameters = Route.addParameters(options, "refresh", "timeout");
+        Route route = Route.of(signature, WRITE, parameters, request -> executeSingleWrite(request, type, options));
+        return type == WriteOperation.Type.DELETE ? route : route.withBody();
+    }
+
+    private CompletableFuture<RestResponse> executeSingleWrite(
+            RestRequest request, WriteOperation.Type type, Set<String> options) {
+        Refresh refresh = request.getParameter("refresh", Refresh::parse, Refresh.FALSE);
+        Duration timeout = request.getDuration("timeout", defaultTimeout);
+        WriteItemBuilder builder = new WriteItemBuilder(type, request.getIndexName(), request.findPathVariable("{id}"));
+        request.getParameters().forEach((name, value) -> {
+            if (options.contains(name) && !builder.setOption(name, value)) {
+                throw ApiException.illegalArgument("parameter [" + name + "] supports only the value [false]");
+            }
+        });
+        WriteItem item = builder.buildItem(0, request.getBody().length, limits);
+        ApiError error = item.error();
+        if (error != null) {
+            throw error.toException();
+        }
+        return forwarder
+                .sendOperation(item.toOperation(request.getBody()), timeout)
+                .thenCompose(result -> awaitRefresh(request, refresh, timeout, List.of(result)))
+                .thenApply(results ->
+                        WriteResponses.formatSingleResult(item, results.getFirst(), refresh == Refresh.TRUE));
+    }
+
+    private CompletableFuture<RestResponse> executeBulk(RestRequest request) {
+        long startNanos = loop.getNanoTime();
+        Refresh refresh = request.getParameter("refresh", Refresh::parse, Refresh.FALSE);
+        Duration timeout = request.getDuration("timeout", defaultTimeout);
+        List<WriteItem> items = BulkParser.parseItems(
+                request.getRequiredBody(), request.findIndexName(), limits, request::reserveMemory);
+        return new BulkExecution(request, items, forwarder, workers, timeout)
+                .sendRemainingItems()
+                .thenCompose(results -> awaitRefresh(request, refresh, timeout, results))
+                .thenApplyAsync(
+                        results -> WriteResponses.formatBulkResults(
+                                items, results, refresh == Refresh.TRUE, (loop.getNanoTime() - startNanos) / 1_000_000),
+                        refresh == Refresh.FALSE ? Runnable::run : workers);
+    }
+
+    /** A write that is saved but not searchable in time gets 504: success would break the promise of a refresh. */
+    private CompletableFuture<List<WriteResult>> awaitRefresh(
+            RestRequest request, Refresh refresh, Duration timeout, List<WriteResult> results) {
+        long lastSeqNo = refresh == Refresh.FALSE
+                ? 0
+                : results.stream().mapToLong(WriteResult::seqNo).max().orElse(0);
+        if (lastSeqNo == 0) {
+            return CompletableFuture.completedFuture(results);
+        }
+        return request.cancelOnDisconnect(waiter.awaitWatermark(lastSeqNo, timeout))
+                .handle((_, failure) -> failure == null
+                        ? results
+                        : results.stream()
+                                .map(WriteRoutes::reportRefreshTimeout)
+                                .toList());
+    }
+
+    private static WriteResult reportRefreshTimeout(WriteResult result) {
+        return result.error() != null
+                ? result
+                : WriteResult.ofFailure(new ApiError(
+                        504,
+                        "timeout_exception",
+                        "the write is saved at seq_no [" + result.seqNo()
+                                + "], but was not searchable in this region within [timeout]"));
+    }
+}
