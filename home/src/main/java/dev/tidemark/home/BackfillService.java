@@ -1,0 +1,73 @@
+package dev.tidemark.home;
+
+import dev.tidemark.channel.backfill.BackfillChunk;
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.RangeScan;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Answers backfill requests from this node's store, leader or not, on at most a quarter of the cores. Thread-safe. */
+final class BackfillService implements AutoCloseable {
+    private static final int MAX_QUEUED_REQUEST_COUNT = 256;
+
+    private final DocumentStore store;
+    private final ExecutorService executor;
+    private final Counter sentDocuments;
+
+    BackfillService(RoleContext context, DocumentStore store) {
+        this.store = store;
+        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+        executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
+                Thread.ofPlatform().name("home-backfill-", 0).daemon().factory());
+        sentDocuments = context.metrics().counter("tidemark.home.backfill.documents");
+        context.endpoint().onRequest(BackfillRequest.class, Runnable::run, (_, request) -> submitRequest(request));
+    }
+
+    private CompletableFuture<BackfillChunk> submitRequest(BackfillRequest request) {
+        try {
+            return CompletableFuture.supplyAsync(() -> readChunk(request), executor);
+        } catch (RejectedExecutionException _) {
+            return CompletableFuture.failedFuture(
+                    ApiException.rejected(MAX_QUEUED_REQUEST_COUNT + " backfill requests are queued on this log node"));
+        }
+    }
+
+    private BackfillChunk readChunk(BackfillRequest request) {
+        if (request.range().getWidth() == 0) {
+            throw ApiException.illegalArgument("the hash range of a backfill request is empty: " + request.range());
+        }
+        long minimumMark = Math.max(request.minimumMark(), request.indexId());
+        RangeScan scan = store.scanRange(request, minimumMark)
+                .orElseThrow(() -> ApiException.unavailable("this log node has not applied seqNo " + minimumMark));
+        // The range of a deleted index is empty, which must not pass for its documents having been deleted.
+        if (scan.state().catalog().findIndex(request.indexId()).isEmpty()) {
+            throw ApiException.indexNotFound("id " + request.indexId());
+        }
+        sentDocuments.increment(scan.records().size());
+        return new BackfillChunk(
+                scan.range(),
+                scan.state().seqNo(),
+                scan.state().catalog().history(),
+                RecordCodec.encodeRecords(scan.records(), true));
+    }
+
+    /** Does not interrupt a running scan; the store's closing waits for it. */
+    @Override
+    public void close() {
+        executor.shutdown();
+    }
+}

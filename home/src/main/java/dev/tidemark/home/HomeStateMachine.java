@@ -1,0 +1,175 @@
+package dev.tidemark.home;
+
+import dev.tidemark.channel.Checkpoint;
+import dev.tidemark.channel.HomeChannel;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.consensus.ReplicatedStateMachine;
+import dev.tidemark.home.flow.CommitTimeline;
+import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.StoreUpdate;
+import dev.tidemark.home.store.StoreWriter;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Gauge;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes each committed batch to the channel and to the store. Every log node does the same, so all of them serve
+ * identical batches. The channel's log may be ahead of the store after a restart, and then ignores the replay.
+ */
+final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HomeStateMachine.class);
+
+    /** Receives the terms in which this node leads. It must not block. */
+    interface TermListener {
+        /** The store shows all of {@code applied}. */
+        void onTermStarted(long term, AppliedState applied);
+
+        void onTermEnded();
+    }
+
+    private final RoleContext context;
+    private final DocumentStore store;
+    private final StoreWriter writer;
+    private final HomeChannel channel;
+    private final CommitTimeline timeline;
+    private final TermListener termListener;
+    private volatile AppliedState applied;
+    private boolean leading;
+
+    HomeStateMachine(
+            RoleContext context,
+            DocumentStore store,
+            HomeChannel channel,
+            CommitTimeline timeline,
+            TermListener termListener) {
+        this.context = context;
+        this.store = store;
+        this.channel = channel;
+        this.timeline = timeline;
+        this.termListener = termListener;
+        writer = new StoreWriter(store);
+        applied = adoptStoreState();
+        Gauge.builder("tidemark.home.applied.seq.no", () -> applied.seqNo()).register(context.metrics());
+        Gauge.builder("tidemark.home.store.seq.no", store::getReadableSeqNo).register(context.metrics());
+    }
+
+    @Override
+    public void applyEntry(LogPosition position, byte[] payload) {
+        AppliedState previous = applied;
+        LogEntry entry = payload.length == 0 ? null : LogEntry.decodeEntry(payload);
+        Catalog catalog = entry == null ? null : findCatalogAfter(entry).orElse(null);
+        if (entry == null || catalog == null) {
+            applied = new AppliedState(position, previous.seqNo(), previous.tick(), previous.catalog());
+            writer.submitUpdate(new StoreUpdate(applied, null));
+            return;
+        }
+        Batch batch = entry.batch();
+        timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
+        if (batch.hasCatalog()) {
+            context.membership().observeCatalog(catalog);
+        }
+        channel.append(batch).join();
+        applied = new AppliedState(
+                position, batch.lastSeqNo(), Objects.requireNonNullElse(batch.tick(), previous.tick()), catalog);
+        writer.submitUpdate(new StoreUpdate(applied, batch));
+    }
+
+    /**
+     * Returns the catalog after {@code entry}, or empty if the entry does not continue the current position and epoch.
+     * Such an entry was resolved against another state, so every log node skips it. The log's fencing by term should
+     * already exclude it.
+     */
+    private Optional<Catalog> findCatalogAfter(LogEntry entry) {
+        Batch batch = entry.batch();
+        Catalog catalog = batch.findCatalog().orElse(applied.catalog());
+        if (batch.firstSeqNo() == applied.seqNo() + 1
+                && catalog.seqNo() > 0
+                && catalog.history().epochs().getLast().id() == entry.epochId()
+                && (!batch.hasCatalog()
+                        || !catalog.history()
+                                .conflictsWith(
+                                        catalog.seqNo(), applied.catalog().history(), applied.seqNo()))) {
+            return Optional.of(catalog);
+        }
+        String message = "the batch of epoch " + entry.epochId() + " at seqNo " + batch.firstSeqNo()
+                + " does not continue seqNo " + applied.seqNo();
+        if (leading) {
+            // Returning would acknowledge the writes of the skipped entry.
+            throw new IllegalStateException(message);
+        }
+        LOG.warn("skipping a Raft entry: {}", message);
+        return Optional.empty();
+    }
+
+    @Override
+    public LogPosition getDurablePosition() {
+        return store.getDurablePosition();
+    }
+
+    @Override
+    public void requestFlush() {
+        writer.requestFlush();
+    }
+
+    @Override
+    public void onLeadershipGained(long term) {
+        writer.awaitWritten();
+        if (!store.isCorrupt()) {
+            leading = true;
+            channel.setLeader(true);
+            termListener.onTermStarted(term, applied);
+        }
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        leading = false;
+        channel.setLeader(false);
+        termListener.onTermEnded();
+    }
+
+    @Override
+    public void createCheckpoint(Path directory) {
+        store.createCheckpoint(directory);
+    }
+
+    @Override
+    public void installCheckpoint(Path directory) {
+        replaceState(directory);
+    }
+
+    @Override
+    public void clearState() {
+        replaceState(null);
+    }
+
+    private void replaceState(@Nullable Path checkpointDirectory) {
+        writer.awaitWritten();
+        store.replaceState(checkpointDirectory);
+        applied = adoptStoreState();
+    }
+
+    /** Moves the channel up to the store's state; it fetches the skipped records from another log node. */
+    private AppliedState adoptStoreState() {
+        AppliedState state = store.getState();
+        context.membership().observeCatalog(state.catalog());
+        // A catalog record shares its batch with a tick, so the catalog at the last tick is the current one.
+        channel.reset(new Checkpoint(state.tick(), state.catalog()), state.seqNo());
+        timeline.restartAfter(context.loop().getNanoTime(), state.seqNo());
+        return state;
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+    }
+}

@@ -1,0 +1,189 @@
+package dev.tidemark.home.catalog;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.Rebuild;
+import dev.tidemark.core.config.Settings;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transitions from {@code catalog} to the catalog at {@code seqNo}, as pure functions. Each throws an {@link
+ * ApiException} if it is not legal, and returns {@code catalog} itself if it changes nothing.
+ *
+ * @param replicaCountsByRegion overrides a layout's replica count
+ */
+public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> replicaCountsByRegion) {
+    public Catalog createIndex(String name, Layout layout) {
+        IndexNames.checkName(name);
+        if (catalog.findIndex(name).isPresent()) {
+            throw new ApiException(400, "resource_already_exists_exception", "index [" + name + "] already exists");
+        }
+        Map<String, Integer> activeGenerations = new LinkedHashMap<>();
+        catalog.topology().listRegions().forEach(region -> activeGenerations.put(region, 1));
+        Generation generation = createGeneration(1, layout, Generation.Source.HOME);
+        return putIndex(new IndexMetadata(seqNo, name, List.of(generation), activeGenerations, null));
+    }
+
+    public Catalog deleteIndex(String name) {
+        return replaceIndexes(streamOtherIndexes(catalog.getIndex(name).id()));
+    }
+
+    public Catalog updateSettings(Map<String, String> values, List<String> removedKeys) {
+        Map<String, String> merged = new TreeMap<>(catalog.settings().values());
+        merged.putAll(values);
+        removedKeys.forEach(merged::remove);
+        return merged.equals(catalog.settings().values())
+                ? catalog
+                : new Catalog(seqNo, catalog.history(), catalog.topology(), catalog.indexes(), new Settings(merged));
+    }
+
+    /** Begins the next generation. A region that is not {@code reachable} keeps its active one and blocks nothing. */
+    public Catalog beginRebuild(String name, Layout layout, RebuildOptions options, Predicate<String> reachable) {
+        IndexMetadata index = catalog.getIndex(name);
+        int targetNumber = index.getTargetGeneration().number();
+        List<String> buildingRegions =
+                listBuildingRegions(index).stream().filter(reachable).toList();
+        if (!buildingRegions.isEmpty()) {
+            throw createConflict(index, "is still building generation " + targetNumber + " in " + buildingRegions);
+        }
+        // The number of an aborted or failed rebuild is not used again, because its chunks may still be in flight.
+        int number = (index.rebuild() == null ? targetNumber : index.rebuild().generation()) + 1;
+        List<Generation> generations = new ArrayList<>(index.generations());
+        generations.add(createGeneration(number, layout, options.source()));
+        Rebuild rebuild = new Rebuild(number, Rebuild.State.STARTED, options.manualCutover(), List.of(), null);
+        return putRebuild(index, generations, index.activeGenerations(), rebuild);
+    }
+
+    /** Lets {@code region}, or every region if it is null, switch once it is ready. */
+    public Catalog allowCutover(String name, @Nullable String region) {
+        IndexMetadata index = catalog.getIndex(name);
+        Rebuild rebuild = getStartedRebuild(index);
+        List<String> regions = catalog.topology().listRegions();
+        if (region != null && !regions.contains(region)) {
+            throw ApiException.illegalArgument("unknown region [" + region + "]; expected one of " + regions);
+        }
+        List<String> allowedRegions = regions.stream()
+                .filter(candidate -> region == null
+                        || region.equals(candidate)
+                        || rebuild.cutoverRegions().contains(candidate))
+                .toList();
+        if (!rebuild.manualCutover() || allowedRegions.equals(rebuild.cutoverRegions())) {
+            return catalog;
+        }
+        Rebuild allowed = new Rebuild(rebuild.generation(), Rebuild.State.STARTED, true, allowedRegions, null);
+        return putRebuild(index, index.generations(), index.activeGenerations(), allowed);
+    }
+
+    /** Switches {@code region} to the target generation, unless the rebuild waits for an operator. */
+    public Catalog cutOverRegion(IndexMetadata index, String region) {
+        Rebuild rebuild = index.rebuild();
+        // After an abort, a region that was cut off may still have to build the generation that the others serve.
+        if (rebuild == null
+                || (rebuild.state() == Rebuild.State.STARTED
+                        && rebuild.manualCutover()
+                        && !rebuild.cutoverRegions().contains(region))) {
+            return catalog;
+        }
+        Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
+        activeGenerations.put(region, index.getTargetGeneration().number());
+        return putRebuild(index, index.generations(), activeGenerations, rebuild);
+    }
+
+    public Catalog abortRebuild(String name) {
+        IndexMetadata index = catalog.getIndex(name);
+        Rebuild rebuild = getStartedRebuild(index);
+        if (!isRebuildRevocable(index)) {
+            throw createConflict(index, "already serves generation " + rebuild.generation() + " in a region");
+        }
+        return endRebuild(index, Rebuild.State.ABORTED, null);
+    }
+
+    /** Fails the rebuild, unless it has ended or a region has switched. */
+    public Catalog failRebuild(IndexMetadata index, String error) {
+        return isRebuildRevocable(index) ? endRebuild(index, Rebuild.State.FAILED, error) : catalog;
+    }
+
+    /** Returns the regions that do not serve the target generation yet. */
+    public static List<String> listBuildingRegions(IndexMetadata index) {
+        return index.activeGenerations().entrySet().stream()
+                .filter(entry -> entry.getValue() != index.getTargetGeneration().number())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns the latest rebuild, or throws status 404. */
+    public static Rebuild getRebuild(IndexMetadata index) {
+        if (index.rebuild() == null) {
+            throw new ApiException(404, "resource_not_found_exception", "index [" + index.name() + "] has no rebuild");
+        }
+        return index.rebuild();
+    }
+
+    private static boolean isRebuildRevocable(IndexMetadata index) {
+        Rebuild rebuild = index.rebuild();
+        return rebuild != null
+                && rebuild.state() == Rebuild.State.STARTED
+                && !index.activeGenerations().containsValue(rebuild.generation());
+    }
+
+    private static Rebuild getStartedRebuild(IndexMetadata index) {
+        Rebuild rebuild = getRebuild(index);
+        if (rebuild.state() != Rebuild.State.STARTED) {
+            throw createConflict(index, "has no running rebuild: generation " + rebuild.generation() + " has ended");
+        }
+        return rebuild;
+    }
+
+    private static ApiException createConflict(IndexMetadata index, String reason) {
+        return new ApiException(409, "rebuild_conflict_exception", "index [" + index.name() + "] " + reason);
+    }
+
+    private Catalog endRebuild(IndexMetadata index, Rebuild.State state, @Nullable String error) {
+        Rebuild rebuild = getRebuild(index);
+        Rebuild ended = new Rebuild(rebuild.generation(), state, rebuild.manualCutover(), List.of(), error);
+        return putRebuild(index, index.generations(), index.activeGenerations(), ended);
+    }
+
+    private Generation createGeneration(int number, Layout layout, Generation.Source source) {
+        return new Generation(
+                number, seqNo, layout, source, ShardPlacement.placeShards(catalog, layout, replicaCountsByRegion));
+    }
+
+    /** Replaces the state of {@code index}, and keeps only the generations that are in use. */
+    private Catalog putRebuild(
+            IndexMetadata index,
+            List<Generation> generations,
+            Map<String, Integer> activeGenerations,
+            Rebuild rebuild) {
+        List<Generation> generationsInUse = generations.stream()
+                .filter(generation -> activeGenerations.containsValue(generation.number())
+                        || (generation.number() == rebuild.generation() && rebuild.state() == Rebuild.State.STARTED))
+                .toList();
+        return putIndex(new IndexMetadata(index.id(), index.name(), generationsInUse, activeGenerations, rebuild));
+    }
+
+    private Catalog putIndex(IndexMetadata index) {
+        return replaceIndexes(Stream.concat(streamOtherIndexes(index.id()), Stream.of(index)));
+    }
+
+    private Stream<IndexMetadata> streamOtherIndexes(long indexId) {
+        return catalog.indexes().stream().filter(index -> index.id() != indexId);
+    }
+
+    private Catalog replaceIndexes(Stream<IndexMetadata> indexes) {
+        List<IndexMetadata> sorted =
+                indexes.sorted(Comparator.comparingLong(IndexMetadata::id)).toList();
+        return new Catalog(seqNo, catalog.history(), catalog.topology(), sorted, catalog.settings());
+    }
+}

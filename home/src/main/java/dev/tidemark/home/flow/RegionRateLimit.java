@@ -1,0 +1,111 @@
+package dev.tidemark.home.flow;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Derives the write rate that one region can take from its backlog. Rates are in write cost per second, and times in
+ * seconds. Not thread-safe.
+ *
+ * <p>A live region has a window: its measured capacity times the sum of its link's delay and a target queueing delay.
+ * The limit exceeds the capacity in proportion to the unused part of the window. A write rate can therefore only about
+ * double before the region has shown that it keeps up, which bounds the backlog at the start of a bulk load too.
+ */
+final class RegionRateLimit {
+    private static final double SILENCE_TIMEOUT = 1.5;
+    private static final double TARGET_QUEUEING_DELAY = 0.6;
+    private static final double SATURATED_QUEUEING_DELAY = 0.4;
+    private static final double CORRECTION_TIME = 0.5;
+    private static final double MAX_LINK_DELAY = 0.6;
+    private static final double LINK_DELAY_DRIFT_PER_SECOND = 0.01;
+    private static final double CAPACITY_DECAY_TIME = 90;
+    private static final double LIVE_SAMPLE_WINDOW = 1.5;
+    private static final double RECOVERY_SAMPLE_WINDOW = 3;
+    private static final double RECOVERED_BACKLOG_AGE = 1;
+    private static final double MAX_INITIAL_LIVE_BACKLOG_AGE = 3;
+    private static final double RECOVERY_RATE_RATIO = 0.8;
+
+    /**
+     * A region's progress at {@code time}.
+     *
+     * @param drainedCost the total cost through the position that both the link and every shard have reached
+     * @param backlogCost the committed cost after that position
+     * @param backlogAge the age of the oldest record after that position
+     * @param linkDelay the age of the newest record that the link has delivered: at least one round trip
+     */
+    record Progress(double time, double drainedCost, double backlogCost, double backlogAge, double linkDelay) {}
+
+    private final Deque<Progress> samples = new ArrayDeque<>();
+    private final double tickInterval;
+    private final double minimumCapacity;
+    private double capacity;
+    private double linkDelay = MAX_LINK_DELAY;
+    private boolean recovering;
+    private double limit = Double.POSITIVE_INFINITY;
+
+    /** The capacity estimate starts at {@code initialCapacity}, and does not decay below {@code minimumCapacity}. */
+    RegionRateLimit(double tickInterval, double minimumCapacity, double initialCapacity) {
+        this.tickInterval = tickInterval;
+        this.minimumCapacity = minimumCapacity;
+        this.capacity = Math.max(minimumCapacity, initialCapacity);
+    }
+
+    /** Returns the limit as of the last report, which may be negative; infinity if the region has become silent. */
+    double getLimit(double time) {
+        return samples.isEmpty() || time - samples.getLast().time() > SILENCE_TIMEOUT
+                ? Double.POSITIVE_INFINITY
+                : limit;
+    }
+
+    void updateProgress(Progress progress) {
+        double elapsed =
+                samples.isEmpty() ? 0 : progress.time() - samples.getLast().time();
+        updateRecovering(progress, elapsed);
+        linkDelay = Math.min(
+                Math.min(linkDelay + elapsed * LINK_DELAY_DRIFT_PER_SECOND, MAX_LINK_DELAY), progress.linkDelay());
+        samples.addLast(progress);
+        double window = recovering ? RECOVERY_SAMPLE_WINDOW : LIVE_SAMPLE_WINDOW;
+        Progress oldest = samples.removeFirst();
+        while (!samples.isEmpty() && progress.time() - samples.getFirst().time() >= window) {
+            oldest = samples.removeFirst();
+        }
+        samples.addFirst(oldest);
+        double span = progress.time() - oldest.time();
+        double drainRate = span == 0 ? 0 : (progress.drainedCost() - oldest.drainedCost()) / span;
+        if (!recovering) {
+            updateLiveLimit(progress, span >= window / 3 ? drainRate : capacity, elapsed);
+        } else if (drainRate <= 0) {
+            // Slower writes would not help a region that makes no progress at all.
+            limit = Double.POSITIVE_INFINITY;
+        } else if (span >= window && (Double.isFinite(limit) || progress.backlogCost() >= oldest.backlogCost())) {
+            limit = RECOVERY_RATE_RATIO * drainRate;
+        }
+    }
+
+    private void updateRecovering(Progress progress, double elapsed) {
+        // A backlog that ages faster than time passes belongs to a shard that has restarted from an older position.
+        boolean restarted = samples.isEmpty()
+                ? progress.backlogAge() > MAX_INITIAL_LIVE_BACKLOG_AGE
+                : elapsed > SILENCE_TIMEOUT
+                        || progress.backlogAge() - samples.getLast().backlogAge() > elapsed + RECOVERED_BACKLOG_AGE;
+        boolean wasRecovering = recovering;
+        recovering = (recovering || restarted) && progress.backlogAge() >= RECOVERED_BACKLOG_AGE;
+        if (restarted || recovering != wasRecovering) {
+            samples.clear();
+            limit = Double.POSITIVE_INFINITY;
+        }
+    }
+
+    private void updateLiveLimit(Progress progress, double drainRate, double elapsed) {
+        double baseDelay = linkDelay + tickInterval;
+        if (progress.backlogAge() - baseDelay > SATURATED_QUEUEING_DELAY) {
+            // Only a region with a standing queue drains at its capacity; any other drains at the write rate.
+            capacity += (drainRate - capacity) * Math.min(1, elapsed);
+        } else {
+            capacity += (minimumCapacity - capacity) * elapsed / CAPACITY_DECAY_TIME;
+            capacity = Math.max(capacity, drainRate);
+        }
+        double window = capacity * (baseDelay + TARGET_QUEUEING_DELAY);
+        limit = capacity + (window - progress.backlogCost()) / CORRECTION_TIME;
+    }
+}

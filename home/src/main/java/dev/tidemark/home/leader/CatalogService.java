@@ -1,0 +1,158 @@
+package dev.tidemark.home.leader;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.api.BeginRebuildRequest;
+import dev.tidemark.home.api.CatalogResponse;
+import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.RebuildOptions;
+import dev.tidemark.home.sequencer.LeaderTerm;
+import dev.tidemark.home.sequencer.Proposer;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Reads and changes the catalog in one term. Each change applies to the newest proposed catalog, which orders
+ * cutovers, aborts and failures against each other. Confined to the term's event loop.
+ */
+final class CatalogService {
+    /** Every catalog record holds the whole catalog. Only a request that adds a generation is held to this limit. */
+    private static final int MAX_CATALOG_BYTES = 4 << 20;
+
+    private static final int MAX_PENDING_CHANGE_COUNT = 16;
+
+    private final LeaderTerm term;
+    private final Proposer proposer;
+    private final Predicate<String> regionReachable;
+    private final Map<String, Integer> replicaCountsByRegion;
+    private int pendingChangeCount;
+
+    CatalogService(LeaderTerm term, Proposer proposer, Predicate<String> regionReachable) {
+        this.term = term;
+        this.proposer = proposer;
+        this.regionReachable = regionReachable;
+        replicaCountsByRegion = term.settings().get(HomeSettings.REPLICAS_BY_REGION);
+    }
+
+    CompletableFuture<CatalogResponse> createIndex(CreateIndexRequest request) {
+        return parseOnWorker(() -> Layouts.parseLayout(parseBody(request.body()), null, term.settings()))
+                .thenCompose(
+                        layout -> changeCatalog(editor -> checkSize(editor.createIndex(request.indexName(), layout))));
+    }
+
+    CompletableFuture<CatalogResponse> beginRebuild(BeginRebuildRequest request) {
+        record Definition(RebuildOptions options, Layout layout) {}
+        String name = request.indexName();
+        return readCatalog(catalog -> getTargetLayout(catalog, name))
+                .thenCompose(previous -> parseOnWorker(() -> {
+                            ObjectNode body = parseBody(request.body());
+                            RebuildOptions options = RebuildOptions.extractOptions(body);
+                            return new Definition(options, Layouts.parseLayout(body, previous, term.settings()));
+                        })
+                        .thenCompose(definition -> changeCatalog(editor -> {
+                            if (!getTargetLayout(editor.catalog(), name).equals(previous)) {
+                                throw new ApiException(
+                                        409, "rebuild_conflict_exception", "index [" + name + "] changed concurrently");
+                            }
+                            return checkSize(editor.beginRebuild(
+                                    name, definition.layout(), definition.options(), regionReachable));
+                        })));
+    }
+
+    /** Returns what {@code reader} computes or throws now, once the catalog that it read is confirmed as current. */
+    <R> CompletableFuture<R> readCatalog(Function<Catalog, R> reader) {
+        try {
+            R result = reader.apply(proposer.getCatalog());
+            return proposer.awaitCommit().thenApply(_ -> result);
+        } catch (ApiException e) {
+            return failWhenConfirmed(e);
+        }
+    }
+
+    /** Proposes the catalog that {@code change} returns. A refusal, too, is returned only after a commit. */
+    CompletableFuture<CatalogResponse> changeCatalog(Function<CatalogEditor, Catalog> change) {
+        Catalog next;
+        try {
+            next = change.apply(createEditor());
+        } catch (ApiException e) {
+            return failWhenConfirmed(e);
+        }
+        CatalogResponse response = new CatalogResponse(next, next.seqNo() + 1);
+        return proposeChange(next).thenApply(_ -> response);
+    }
+
+    CatalogEditor createEditor() {
+        return new CatalogEditor(proposer.getCatalog(), proposer.getNextSeqNo(), replicaCountsByRegion);
+    }
+
+    private CompletableFuture<@Nullable Void> proposeChange(Catalog next) {
+        if (proposer.isStopped() || next.seqNo() == proposer.getCatalog().seqNo()) {
+            return proposer.awaitCommit();
+        }
+        if (pendingChangeCount >= MAX_PENDING_CHANGE_COUNT) {
+            return CompletableFuture.failedFuture(ApiException.rejected(
+                    MAX_PENDING_CHANGE_COUNT + " catalog changes are pending; retry with backoff"));
+        }
+        pendingChangeCount++;
+        return proposer.proposeCatalog(next).handle((_, failure) -> {
+            pendingChangeCount--;
+            if (failure != null) {
+                throw proposer.createLeadershipFailure(next.seqNo());
+            }
+            return null;
+        });
+    }
+
+    private <R> CompletableFuture<R> failWhenConfirmed(ApiException failure) {
+        return proposer.awaitCommit().thenCompose(_ -> CompletableFuture.failedFuture(failure));
+    }
+
+    /** Parsing builds analyzers, which would stall the serial step. The result completes on the event loop. */
+    private <T> CompletableFuture<T> parseOnWorker(Supplier<T> parser) {
+        return CompletableFuture.supplyAsync(parser, term.workers()).whenCompleteAsync((_, _) -> {}, term.loop());
+    }
+
+    private static Layout getTargetLayout(Catalog catalog, String indexName) {
+        return catalog.getIndex(indexName).getTargetGeneration().layout();
+    }
+
+    private static ObjectNode parseBody(byte[] body) {
+        if (body.length > MAX_CATALOG_BYTES) {
+            throw ApiException.illegalArgument(
+                    "the index definition has " + body.length + " bytes, over the limit of " + MAX_CATALOG_BYTES);
+        }
+        try {
+            JsonNode tree = Json.MAPPER.readTree(body);
+            if (tree instanceof ObjectNode object) {
+                return object;
+            }
+            if (tree.isMissingNode()) {
+                return Json.MAPPER.createObjectNode();
+            }
+            throw new ApiException(400, "parse_exception", "the request body must be a JSON object");
+        } catch (JacksonException e) {
+            throw new ApiException(400, "parse_exception", "malformed request body: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static Catalog checkSize(Catalog catalog) {
+        int byteCount = Json.BINARY_MAPPER.writeValueAsBytes(catalog).length;
+        if (byteCount > MAX_CATALOG_BYTES) {
+            throw ApiException.illegalArgument("the definitions of all indexes would have " + byteCount
+                    + " bytes, over the limit of " + MAX_CATALOG_BYTES);
+        }
+        return catalog;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tidemark.home.leader;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.uplink.CommitPosition;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.home.api.RebuildStatus;
+import dev.tidemark.home.api.ReplicationStatus;
+import dev.tidemark.home.flow.CommitTimeline;
+import dev.tidemark.home.flow.FlowControl;
+import dev.tidemark.home.sequencer.LeaderTerm;
+import dev.tidemark.home.sequencer.Proposer;
+import dev.tidemark.home.sequencer.Sequencer;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentReader;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Everything that a log node does only while it leads, for one term. Confined to the term's event loop. */
+final class Leader {
+    /** On an idle log, the probes of this interval share one barrier entry. Otherwise they share the next batch. */
+    private static final Duration PROBE_BARRIER_INTERVAL = Duration.ofMillis(20);
+
+    private final Proposer proposer;
+    private final FlowControl flowControl;
+    private final Sequencer sequencer;
+    private final RegionMonitor regions;
+    private final RebuildMonitor rebuilds;
+    private final CatalogService catalogService;
+
+    /** Opens the term after {@code applied}, all of which {@code store} must show. */
+    Leader(LeaderTerm term, AppliedState applied, DocumentReader store, CommitTimeline timeline) {
+        proposer = new Proposer(term, applied, this::stopLeading);
+        flowControl = new FlowControl(term.loop(), timeline, term.settings());
+        sequencer = new Sequencer(term, proposer, store, flowControl);
+        regions = new RegionMonitor(term.loop());
+        rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
+        catalogService = new CatalogService(term, proposer, regions::isReachable);
+    }
+
+    boolean isLeading() {
+        return !proposer.isStopped();
+    }
+
+    void stopLeading() {
+        sequencer.stopSequencing();
+        proposer.stopProposing();
+    }
+
+    Sequencer getSequencer() {
+        return sequencer;
+    }
+
+    FlowControl getFlowControl() {
+        return flowControl;
+    }
+
+    CatalogService getCatalogService() {
+        return catalogService;
+    }
+
+    /** Nothing after the appended position can be committed yet, and the barrier proves that for other leaders too. */
+    CompletableFuture<CommitPosition> probeCommitPosition() {
+        CommitPosition position = new CommitPosition(
+                proposer.getAppendedSeqNo(), proposer.getCatalog().history());
+        return proposer.awaitCommit(PROBE_BARRIER_INTERVAL).thenApply(_ -> position);
+    }
+
+    void acceptReport(RegionStatus status) {
+        Catalog catalog = proposer.getCatalog();
+        String region = status.region();
+        if (!catalog.topology().listRegions().contains(region)) {
+            return;
+        }
+        regions.addReport(status);
+        // The positions of another history say nothing about this one.
+        if (status.link().historyMismatch() || status.link().receivedSeqNo() > proposer.getAppendedSeqNo()) {
+            return;
+        }
+        flowControl.updateRegion(region, regions.getReceivedSeqNo(region), regions.getAppliedSeqNo(region, catalog));
+        Catalog next = rebuilds.evaluateReport(status, catalogService.createEditor());
+        if (next.seqNo() != catalog.seqNo()) {
+            catalogService.changeCatalog(_ -> next);
+        }
+    }
+
+    CompletableFuture<RebuildStatus> describeRebuild(String indexName) {
+        return catalogService.readCatalog(catalog -> rebuilds.describeRebuild(catalog, catalog.getIndex(indexName)));
+    }
+
+    CompletableFuture<ReplicationStatus> describeReplication(String leaderNode) {
+        return catalogService.readCatalog(catalog -> {
+            Map<String, ReplicationStatus.RegionReplication> replication = new LinkedHashMap<>();
+            for (String region : catalog.topology().listRegions()) {
+                replication.put(region, regions.describeRegion(region, catalog));
+            }
+            return new ReplicationStatus(
+                    catalog.topology().homeRegion(), leaderNode, proposer.getAppendedSeqNo(), replication);
+        });
+    }
+}

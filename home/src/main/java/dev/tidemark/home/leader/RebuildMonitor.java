@@ -1,0 +1,210 @@
+package dev.tidemark.home.leader;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Rebuild;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.home.api.RebuildStatus;
+import dev.tidemark.home.api.RebuildStatus.RegionProgress;
+import dev.tidemark.home.api.RebuildStatus.State;
+import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.flow.CommitTimeline;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the regions' progress on target generations, and derives cutovers and failures. Confined to the loop. */
+final class RebuildMonitor {
+    /** A replica is current if it holds a tick that covers every record older than this. */
+    private static final Duration MAX_CURRENT_BACKLOG_AGE = Duration.ofSeconds(2);
+
+    /** How long a cutover waits for a replica that is down or has failed, once another copy of its shard is ready. */
+    private static final Duration MISSING_REPLICA_TIMEOUT = Duration.ofSeconds(10);
+
+    private record BuildId(long generationBeginSeqNo, String region) {}
+
+    /** One region's work on one generation. */
+    private static final class Build {
+        long documentsDone;
+        long documentsTotal;
+        long firstDocumentsDone;
+        long firstProgressNanos;
+
+        @Nullable
+        Long usableSinceNanos;
+
+        boolean ready;
+        boolean observed;
+    }
+
+    private final EventLoop loop;
+    private final CommitTimeline timeline;
+    private final RegionMonitor regions;
+    private final Map<BuildId, Build> builds = new HashMap<>();
+
+    RebuildMonitor(EventLoop loop, CommitTimeline timeline, RegionMonitor regions) {
+        this.loop = loop;
+        this.timeline = timeline;
+        this.regions = regions;
+    }
+
+    /** Takes a region's report, and returns the catalog after the first failure or cutover that it calls for. */
+    Catalog evaluateReport(RegionStatus status, CatalogEditor editor) {
+        Catalog catalog = editor.catalog();
+        builds.keySet()
+                .removeIf(id -> catalog.indexes().stream()
+                        .noneMatch(index -> index.getTargetGeneration().beginSeqNo() == id.generationBeginSeqNo()));
+        for (IndexMetadata index : catalog.indexes()) {
+            if (index.rebuild() == null) {
+                continue;
+            }
+            Map<ShardId, Map<String, ReplicaStatus>> replicas = collectTargetReplicas(status, index);
+            Build build = builds.computeIfAbsent(
+                    new BuildId(index.getTargetGeneration().beginSeqNo(), status.region()), _ -> new Build());
+            boolean building = CatalogEditor.listBuildingRegions(index).contains(status.region());
+            if (building || !build.observed) {
+                updateProgress(build, replicas);
+            }
+            if (!building) {
+                continue;
+            }
+            updateReadiness(build, index, status.region(), replicas);
+            Catalog next = findDocumentError(replicas)
+                    .map(error -> editor.failRebuild(index, error))
+                    .orElse(catalog);
+            if (next.seqNo() == catalog.seqNo() && build.ready) {
+                next = editor.cutOverRegion(index, status.region());
+            }
+            if (next.seqNo() != catalog.seqNo()) {
+                return next;
+            }
+        }
+        return catalog;
+    }
+
+    RebuildStatus describeRebuild(Catalog catalog, IndexMetadata index) {
+        Rebuild rebuild = CatalogEditor.getRebuild(index);
+        Map<String, RegionProgress> progress = new LinkedHashMap<>();
+        for (String region : catalog.topology().listRegions()) {
+            progress.put(
+                    region,
+                    switch (rebuild.state()) {
+                        case STARTED -> describeProgress(index, region);
+                        case FAILED -> new RegionProgress(State.FAILED, 0, 0, null);
+                        case ABORTED -> new RegionProgress(State.ABORTED, 0, 0, null);
+                    });
+        }
+        State state = progress.values().stream()
+                .map(RegionProgress::state)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+        return new RebuildStatus(rebuild.generation(), state, rebuild.error(), progress);
+    }
+
+    private RegionProgress describeProgress(IndexMetadata index, String region) {
+        Generation target = index.getTargetGeneration();
+        Build build = builds.getOrDefault(new BuildId(target.beginSeqNo(), region), new Build());
+        boolean switched = index.getActiveGeneration(region).number() == target.number();
+        if (switched || build.ready) {
+            // The region is active only once its own read point has passed the cutover.
+            boolean active = switched
+                    && regions.findNewestStatus(region)
+                            .filter(status -> status.point().seqNo() > target.beginSeqNo()
+                                    && status.generations().getOrDefault(index.name(), 0) == target.number())
+                            .isPresent();
+            return new RegionProgress(
+                    active ? State.ACTIVE : State.READY, build.documentsDone, build.documentsDone, 0L);
+        }
+        long copiedCount = build.documentsDone - build.firstDocumentsDone;
+        double elapsedMs = (loop.getNanoTime() - build.firstProgressNanos) / 1e6;
+        Long etaMs = copiedCount > 0 && regions.isReachable(region)
+                ? Math.round(elapsedMs / copiedCount * (build.documentsTotal - build.documentsDone))
+                : null;
+        return new RegionProgress(State.BUILDING, build.documentsDone, build.documentsTotal, etaMs);
+    }
+
+    private void updateProgress(Build build, Map<ShardId, Map<String, ReplicaStatus>> replicas) {
+        if (replicas.isEmpty()) {
+            return;
+        }
+        long documentsDone = 0;
+        long documentsTotal = 0;
+        for (Map<String, ReplicaStatus> copies : replicas.values()) {
+            documentsDone += copies.values().stream()
+                    .mapToLong(ReplicaStatus::documentsDone)
+                    .reduce(0, Math::max);
+            documentsTotal += copies.values().stream()
+                    .mapToLong(ReplicaStatus::documentsTotal)
+                    .reduce(0, Math::max);
+        }
+        if (!build.observed || documentsDone <= build.firstDocumentsDone) {
+            build.firstDocumentsDone = documentsDone;
+            build.firstProgressNanos = loop.getNanoTime();
+        }
+        build.observed = true;
+        build.documentsDone = documentsDone;
+        build.documentsTotal = Math.max(documentsTotal, documentsDone);
+    }
+
+    private void updateReadiness(
+            Build build, IndexMetadata index, String region, Map<ShardId, Map<String, ReplicaStatus>> replicas) {
+        Generation target = index.getTargetGeneration();
+        boolean usable = true;
+        boolean complete = true;
+        for (ShardId shard : index.listShards(target)) {
+            List<String> nodes = target.listReplicaNodes(region, shard.shardNumber());
+            List<ReplicaStatus> liveCopies = nodes.stream()
+                    .flatMap(node -> Optional.ofNullable(
+                            replicas.getOrDefault(shard, Map.of()).get(node))
+                            .stream())
+                    .filter(replica -> replica.state() != ReplicaStatus.State.FAILED)
+                    .toList();
+            usable &= (nodes.isEmpty() || !liveCopies.isEmpty())
+                    && liveCopies.stream().allMatch(replica -> isCurrent(replica, target));
+            complete &= liveCopies.size() == nodes.size();
+        }
+        long nanoTime = loop.getNanoTime();
+        long usableSinceNanos = build.usableSinceNanos == null ? nanoTime : build.usableSinceNanos;
+        build.usableSinceNanos = usable ? usableSinceNanos : null;
+        build.ready = usable && (complete || nanoTime - usableSinceNanos >= MISSING_REPLICA_TIMEOUT.toNanos());
+    }
+
+    private boolean isCurrent(ReplicaStatus replica, Generation generation) {
+        long heldSeqNo = replica.getNewestHeldSeqNo();
+        return replica.state() == ReplicaStatus.State.FOLLOWING
+                && heldSeqNo > generation.beginSeqNo()
+                && timeline.getBacklogAgeNanos(heldSeqNo, loop.getNanoTime()) <= MAX_CURRENT_BACKLOG_AGE.toNanos();
+    }
+
+    private static Optional<String> findDocumentError(Map<ShardId, Map<String, ReplicaStatus>> replicas) {
+        return replicas.values().stream()
+                .flatMap(copies -> copies.values().stream())
+                .flatMap(replica -> Optional.ofNullable(replica.unindexedDocumentError()).stream())
+                .min(Comparator.naturalOrder());
+    }
+
+    /** Returns the reported replicas of the index's target generation, by shard and node. */
+    private static Map<ShardId, Map<String, ReplicaStatus>> collectTargetReplicas(
+            RegionStatus status, IndexMetadata index) {
+        int generation = index.getTargetGeneration().number();
+        Map<ShardId, Map<String, ReplicaStatus>> replicas = new HashMap<>();
+        status.replicas().forEach((node, nodeReplicas) -> {
+            for (ReplicaStatus replica : nodeReplicas) {
+                if (replica.shard().indexId() == index.id() && replica.shard().generation() == generation) {
+                    replicas.computeIfAbsent(replica.shard(), _ -> new HashMap<>())
+                            .put(node, replica);
+                }
+            }
+        });
+        return replicas;
+    }
+}

@@ -1,0 +1,160 @@
+package dev.tidemark.home.leader;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.home.api.ReplicationStatus.RegionReplication;
+import dev.tidemark.home.api.ReplicationStatus.State;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The latest report of every relay in this term, combined by region. Confined to the term's event loop. */
+final class RegionMonitor {
+    private static final Duration RECENT_REPORT_AGE = Duration.ofSeconds(1);
+    private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(3);
+    private static final long MAX_LIVE_LAG_MS = 3_000;
+
+    private record Report(RegionStatus status, long nanoTime) {}
+
+    private final EventLoop loop;
+    private final long startNanos;
+    private final Map<String, Map<String, Report>> reportsByRegion = new HashMap<>();
+
+    RegionMonitor(EventLoop loop) {
+        this.loop = loop;
+        startNanos = loop.getNanoTime();
+    }
+
+    void addReport(RegionStatus status) {
+        reportsByRegion
+                .computeIfAbsent(status.region(), _ -> new LinkedHashMap<>())
+                .put(status.relayNode(), new Report(status, loop.getNanoTime()));
+    }
+
+    /** At the start of a term every region counts as reachable, because its reports may be on their way. */
+    boolean isReachable(String region) {
+        return loop.getNanoTime() - startNanos < UNREACHABLE_TIMEOUT.toNanos()
+                || !listUsableReports(region, UNREACHABLE_TIMEOUT).isEmpty();
+    }
+
+    /** Returns the report with the newest read point, however old it is. */
+    Optional<RegionStatus> findNewestStatus(String region) {
+        return listReports(region).stream()
+                .max(Comparator.<Report>comparingLong(
+                                report -> report.status().point().seqNo())
+                        .thenComparingLong(report -> report.nanoTime() - startNanos))
+                .map(Report::status);
+    }
+
+    /** Returns the position that the region's most advanced relay has received. */
+    long getReceivedSeqNo(String region) {
+        return listUsableReports(region, RECENT_REPORT_AGE).stream()
+                .mapToLong(report -> report.status().link().receivedSeqNo())
+                .reduce(0, Math::max);
+    }
+
+    /**
+     * Returns the position that every serving shard has applied on its most advanced replica, so that one slow or
+     * paused replica does not count. Neither does a shard that is being backfilled, or has no live replica.
+     */
+    long getAppliedSeqNo(String region, Catalog catalog) {
+        return collectShardPositions(region, catalog).values().stream()
+                .filter(seqNo -> seqNo >= 0)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    RegionReplication describeRegion(String region, Catalog catalog) {
+        RegionStatus newest = findNewestStatus(region).orElse(null);
+        if (newest == null) {
+            return new RegionReplication(State.UNREACHABLE, null, 0, null, Map.of(), 0, 0, 0, false);
+        }
+        Collection<Report> reports = listReports(region);
+        Long lagMs = computeLagMs(reports);
+        State state;
+        if (listUsableReports(region, UNREACHABLE_TIMEOUT).isEmpty()) {
+            state = State.UNREACHABLE;
+        } else if (collectShardPositions(region, catalog).containsValue(-1L)) {
+            state = State.BACKFILLING;
+        } else {
+            state = lagMs != null && lagMs <= MAX_LIVE_LAG_MS ? State.LIVE : State.REPLAYING;
+        }
+        // One relay alone also passes a gap when it is replaced, so the count is the one that a majority has reached.
+        List<Long> gapCounts = reports.stream()
+                .map(report -> report.status().link().gapCount())
+                .sorted(Collections.reverseOrder())
+                .toList();
+        return new RegionReplication(
+                state,
+                state == State.UNREACHABLE ? null : newest.link().parentRegion(),
+                newest.point().seqNo(),
+                lagMs,
+                newest.generations(),
+                gapCounts.get(gapCounts.size() / 2),
+                reports.stream()
+                        .mapToLong(report -> report.status().link().liveWanBytes())
+                        .sum(),
+                reports.stream()
+                        .mapToLong(report -> report.status().link().bulkWanBytes())
+                        .sum(),
+                newest.link().historyMismatch());
+    }
+
+    /** Returns each serving shard's highest applied position, or -1 if its reported replicas are all backfilling. */
+    private Map<ShardId, Long> collectShardPositions(String region, Catalog catalog) {
+        Map<Long, Integer> activeGenerations = new HashMap<>();
+        catalog.indexes()
+                .forEach(index -> activeGenerations.put(
+                        index.id(), index.getActiveGeneration(region).number()));
+        Map<ShardId, Long> positions = new HashMap<>();
+        for (Report report : listUsableReports(region, RECENT_REPORT_AGE)) {
+            report.status().replicas().values().stream()
+                    .flatMap(List::stream)
+                    .filter(replica -> replica.state() != ReplicaStatus.State.FAILED
+                            && replica.shard().generation()
+                                    == activeGenerations.getOrDefault(
+                                            replica.shard().indexId(), 0))
+                    .forEach(replica -> positions.merge(
+                            replica.shard(),
+                            replica.state() == ReplicaStatus.State.FOLLOWING ? replica.appliedSeqNo() : -1,
+                            Math::max));
+        }
+        return positions;
+    }
+
+    private @Nullable Long computeLagMs(Collection<Report> reports) {
+        Long lagMs = null;
+        for (Report report : reports) {
+            Long reportedLagMs = report.status().lagMs();
+            if (reportedLagMs != null) {
+                long boundMs = reportedLagMs + getAge(report).toMillis();
+                lagMs = lagMs == null ? boundMs : Math.min(lagMs, boundMs);
+            }
+        }
+        return lagMs;
+    }
+
+    private List<Report> listUsableReports(String region, Duration maxAge) {
+        return listReports(region).stream()
+                .filter(report -> getAge(report).compareTo(maxAge) <= 0
+                        && !report.status().link().historyMismatch())
+                .toList();
+    }
+
+    private Collection<Report> listReports(String region) {
+        return reportsByRegion.getOrDefault(region, Map.of()).values();
+    }
+
+    private Duration getAge(Report report) {
+        return Duration.ofNanos(loop.getNanoTime() - report.nanoTime());
+    }
+}

@@ -1,0 +1,270 @@
+package dev.tidemark.home.sequencer;
+
+import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.CatalogRecord;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.store.AppliedState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the records of one term, groups them into batches, adds the ticks, compresses the batches in parallel, and
+ * appends them to the Raft log in order. Confined to the term's event loop, on which its futures complete.
+ */
+public final class Proposer {
+    private static final int FULL_BATCH_BYTES = 256 << 10;
+    private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 1_024;
+
+    /** One Raft entry. Without records it is a barrier. */
+    private static final class Proposal {
+        final long firstSeqNo;
+        final List<LogRecord> records = new ArrayList<>();
+        final CompletableFuture<@Nullable Void> committed = new CompletableFuture<>();
+        int recordBytes;
+        double cost;
+        byte @Nullable [] payload;
+
+        Proposal(long firstSeqNo) {
+            this.firstSeqNo = firstSeqNo;
+        }
+    }
+
+    private final LeaderTerm term;
+    private final EventLoop loop;
+    private final Runnable onLeadershipLost;
+    private final Duration batchInterval;
+    private final long tickIntervalNanos;
+    private final Deque<Proposal> unappended = new ArrayDeque<>();
+    private final Deque<Proposal> appended = new ArrayDeque<>();
+    private Proposal open;
+    private Catalog catalog;
+    private Tick tick;
+    private long nextSeqNo;
+    private long appendedSeqNo;
+    private long sealNanos;
+    private long tickNanos;
+    private EventLoop.@Nullable Timer sealTimer;
+    private long sealDeadlineNanos;
+    private boolean stopped;
+
+    /**
+     * Continues after {@code applied}, which must reflect every entry of an earlier term, by proposing the catalog
+     * record that opens the term's epoch.
+     *
+     * @param onLeadershipLost runs when an append has failed; it must call {@link #stopProposing}
+     */
+    public Proposer(LeaderTerm term, AppliedState applied, Runnable onLeadershipLost) {
+        this.term = term;
+        this.loop = term.loop();
+        this.onLeadershipLost = onLeadershipLost;
+        batchInterval = term.settings().get(HomeSettings.BATCH_INTERVAL);
+        tickIntervalNanos = term.settings().get(CoreSettings.TICK_INTERVAL).toNanos();
+        catalog = applied.catalog();
+        tick = applied.tick();
+        appendedSeqNo = applied.seqNo();
+        // The first batch of a cluster covers the unused positions from 1 on, so a stream from position 0 has no gap.
+        open = new Proposal(applied.seqNo() + 1);
+        nextSeqNo = applied.seqNo() == 0 ? term.settings().get(HomeSettings.FIRST_SEQ_NO) : open.firstSeqNo;
+        List<History.Epoch> epochs = new ArrayList<>(catalog.history().epochs());
+        epochs.add(new History.Epoch(term.epochId(), nextSeqNo));
+        proposeCatalog(
+                new Catalog(nextSeqNo, new History(epochs), catalog.topology(), catalog.indexes(), catalog.settings()));
+    }
+
+    /** Returns the newest proposed catalog, which may not be committed yet. */
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public boolean isStopped() {
+        return stopped;
+    }
+
+    public long getNextSeqNo() {
+        return nextSeqNo;
+    }
+
+    /** Returns the last position that was handed to the log. No later record of this term can be committed yet. */
+    public long getAppendedSeqNo() {
+        return appendedSeqNo;
+    }
+
+    /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */
+    public void proposeDocument(DocumentRecord record, int recordBytes, double cost) {
+        if (open.recordBytes >= FULL_BATCH_BYTES) {
+            sealProposal(isTickDue());
+        }
+        addRecord(record);
+        open.recordBytes += recordBytes;
+        open.cost += cost;
+        scheduleSeal(sealNanos + batchInterval.toNanos());
+    }
+
+    /** Proposes {@code next}, which must have the position {@link #getNextSeqNo}, in a batch of its own with a tick. */
+    public CompletableFuture<@Nullable Void> proposeCatalog(Catalog next) {
+        if (!open.records.isEmpty()) {
+            sealProposal(false);
+        }
+        catalog = next;
+        addRecord(new CatalogRecord(next));
+        CompletableFuture<@Nullable Void> committed = open.committed;
+        sealProposal(true);
+        return committed;
+    }
+
+    /**
+     * Returns a future that completes when an entry that is appended after this call has been committed. Every record
+     * proposed before the call is then committed, and no other leader had committed anything at the time of the call.
+     * So an answer that was computed from the proposed state before the call is linearizable.
+     */
+    public CompletableFuture<@Nullable Void> awaitCommit() {
+        return awaitCommit(batchInterval);
+    }
+
+    /** As {@link #awaitCommit()}, but forces an entry only {@code entryInterval} after the previous one. */
+    public CompletableFuture<@Nullable Void> awaitCommit(Duration entryInterval) {
+        if (!stopped) {
+            scheduleSeal(sealNanos + entryInterval.toNanos());
+        }
+        return open.committed;
+    }
+
+    /**
+     * Returns the failure for a request that lost its leader.
+     *
+     * @param firstSeqNo the position of the request's first record, or {@link Long#MAX_VALUE} if it has none
+     */
+    public ApiException createLeadershipFailure(long firstSeqNo) {
+        return firstSeqNo <= appendedSeqNo
+                ? ApiException.unavailable("the home log changed its leader; the outcome of the request is unknown")
+                : createNotLeaderFailure("");
+    }
+
+    /** Returns the failure with which a log node declines a request that it has not executed. */
+    public static ApiException createNotLeaderFailure(String presumedLeader) {
+        return new ApiException(HomeClient.NOT_LEADER_STATUS, "not_leader_exception", presumedLeader);
+    }
+
+    /** Appends nothing more, and fails every incomplete future as if its request had no records. */
+    public void stopProposing() {
+        stopped = true;
+        cancelSealTimer();
+        ApiException failure = createNotLeaderFailure("");
+        appended.forEach(proposal -> proposal.committed.completeExceptionally(failure));
+        unappended.forEach(proposal -> proposal.committed.completeExceptionally(failure));
+        open.committed.completeExceptionally(failure);
+    }
+
+    private void addRecord(LogRecord record) {
+        if (stopped || record.seqNo() != nextSeqNo) {
+            throw new IllegalStateException("cannot propose seqNo " + record.seqNo() + ": the next seqNo is "
+                    + nextSeqNo + " and stopped is " + stopped);
+        }
+        open.records.add(record);
+        nextSeqNo++;
+    }
+
+    private boolean isTickDue() {
+        return nextSeqNo - 1 > tick.seqNo() && loop.getNanoTime() - tickNanos >= tickIntervalNanos;
+    }
+
+    private void scheduleSeal(long deadlineNanos) {
+        if (sealTimer != null && deadlineNanos - sealDeadlineNanos >= 0) {
+            return;
+        }
+        cancelSealTimer();
+        sealDeadlineNanos = deadlineNanos;
+        sealTimer = loop.schedule(Duration.ofNanos(Math.max(0, deadlineNanos - loop.getNanoTime())), () -> {
+            sealTimer = null;
+            if (unappended.size() + appended.size() < MAX_UNCOMMITTED_ENTRY_COUNT) {
+                sealProposal(isTickDue());
+            } else {
+                scheduleSeal(loop.getNanoTime() + tickIntervalNanos);
+            }
+        });
+    }
+
+    private void cancelSealTimer() {
+        if (sealTimer != null) {
+            sealTimer.cancel();
+            sealTimer = null;
+        }
+    }
+
+    private void sealProposal(boolean withTick) {
+        cancelSealTimer();
+        sealNanos = loop.getNanoTime();
+        if (withTick) {
+            tick = new Tick(nextSeqNo, tick.number() + 1, catalog.seqNo());
+            tickNanos = sealNanos;
+            addRecord(tick);
+        } else if (nextSeqNo - 1 > tick.seqNo()) {
+            scheduleSeal(tickNanos + tickIntervalNanos);
+        }
+        Proposal proposal = open;
+        open = new Proposal(nextSeqNo);
+        unappended.addLast(proposal);
+        if (proposal.records.isEmpty()) {
+            appendWhenInOrder(proposal, new byte[0]);
+        } else {
+            term.workers().execute(() -> {
+                byte[] payload = encodeProposal(proposal);
+                loop.execute(() -> appendWhenInOrder(proposal, payload));
+            });
+        }
+    }
+
+    private byte[] encodeProposal(Proposal proposal) {
+        LogRecord last = proposal.records.getLast();
+        Batch batch = new Batch(
+                proposal.firstSeqNo,
+                last.seqNo(),
+                last instanceof Tick lastTick ? lastTick : null,
+                RecordCodec.encodeRecords(proposal.records, true));
+        return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch).encodeEntry();
+    }
+
+    private void appendWhenInOrder(Proposal encoded, byte[] payload) {
+        encoded.payload = payload;
+        while (!stopped && !unappended.isEmpty()) {
+            Proposal proposal = unappended.getFirst();
+            if (proposal.payload == null) {
+                return;
+            }
+            appended.addLast(unappended.removeFirst());
+            if (!proposal.records.isEmpty()) {
+                appendedSeqNo = proposal.records.getLast().seqNo();
+            }
+            term.log()
+                    .append(term.term(), proposal.payload)
+                    .whenComplete((_, failure) -> loop.execute(() -> completeProposal(proposal, failure == null)));
+        }
+    }
+
+    private void completeProposal(Proposal proposal, boolean committed) {
+        if (stopped) {
+            return;
+        }
+        if (committed) {
+            appended.remove(proposal);
+            proposal.committed.complete(null);
+        } else {
+            onLeadershipLost.run();
+        }
+    }
+}

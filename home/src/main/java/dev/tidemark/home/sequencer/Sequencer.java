@@ -1,0 +1,240 @@
+package dev.tidemark.home.sequencer;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResponse;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.flow.FlowControl;
+import dev.tidemark.home.sequencer.PendingRequest.Item;
+import dev.tidemark.home.store.DocumentReader;
+import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.home.write.Resolution;
+import dev.tidemark.home.write.WriteSchema;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts the writes of one term in order.
+ *
+ * <p>Queued requests take turns to fill slices, so that a small request does not wait for a large one. Workers resolve
+ * the slices speculatively and in parallel. The serial step takes them in order, resolves again only a write whose
+ * document has changed since, and proposes the records. A request is answered when an entry that follows all of its
+ * operations is committed, whether or not it emitted a record. Confined to the term's event loop.
+ */
+public final class Sequencer {
+    private static final int MAX_SLICE_OPERATION_COUNT = 64;
+    private static final int MAX_SLICE_BYTES = 128 << 10;
+    private static final long MAX_PENDING_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 6, 128 << 20);
+    private static final long MAX_RECENT_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 48 << 20);
+    private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
+
+    /** Operations that are prepared together; {@code prepared} is null while a worker has them. */
+    private static final class Slice {
+        final Deque<Item> items = new ArrayDeque<>();
+        WritePreparer.@Nullable PreparedWrites prepared;
+
+        /** The store's position when the worker was asked; its lookups see at least this. */
+        long readableSeqNo;
+    }
+
+    private final LeaderTerm term;
+    private final Proposer proposer;
+    private final DocumentReader store;
+    private final FlowControl flowControl;
+    private final Duration queueTimeout;
+    private final RecentWrites recentWrites = new RecentWrites();
+    private final WritePreparer preparer;
+    private final Set<PendingRequest> unanswered = new LinkedHashSet<>();
+    private final Deque<PendingRequest> queue = new ArrayDeque<>();
+    private final Deque<Slice> slices = new ArrayDeque<>();
+    private WriteSchema schema;
+    private volatile long pendingBytes;
+    private boolean paused;
+
+    /** The {@code store} must show every record of an earlier term. */
+    public Sequencer(LeaderTerm term, Proposer proposer, DocumentReader store, FlowControl flowControl) {
+        this.term = term;
+        this.proposer = proposer;
+        this.store = store;
+        this.flowControl = flowControl;
+        queueTimeout = term.settings().get(HomeSettings.QUEUE_TIMEOUT);
+        preparer = new WritePreparer(store, recentWrites);
+        schema = new WriteSchema(proposer.getCatalog(), term.settings());
+    }
+
+    public CompletableFuture<WriteResponse> executeWrites(WriteRequest writeRequest) {
+        if (writeRequest.operations().isEmpty()) {
+            return CompletableFuture.completedFuture(new WriteResponse(List.of()));
+        }
+        PendingRequest request =
+                new PendingRequest(writeRequest.operations(), term.loop().getNanoTime());
+        if (pendingBytes > 0 && pendingBytes + request.getByteCount() > MAX_PENDING_BYTES) {
+            throw ApiException.rejected("the home log has " + pendingBytes
+                    + " bytes of pending writes, and its limit is " + MAX_PENDING_BYTES + "; retry with backoff");
+        }
+        addPendingBytes(request.getByteCount());
+        unanswered.add(request);
+        queue.addLast(request);
+        fillSlices();
+        return request.getResponse();
+    }
+
+    /** Returns the size of the requests that have not been answered. Thread-safe. */
+    public long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    /** Fails every unanswered request: as not executed if none of its records reached the log, else as unknown. */
+    public void stopSequencing() {
+        for (PendingRequest request : unanswered) {
+            request.getResponse().completeExceptionally(proposer.createLeadershipFailure(request.getFirstSeqNo()));
+        }
+    }
+
+    private void fillSlices() {
+        while (!queue.isEmpty() && slices.size() < 2 * term.workerCount()) {
+            Slice slice = new Slice();
+            int sliceBytes = 0;
+            while (!queue.isEmpty() && hasRoom(slice, sliceBytes)) {
+                PendingRequest request = queue.removeFirst();
+                if (term.loop().getNanoTime() - request.getArrivalNanos() > queueTimeout.toNanos()) {
+                    rejectUntakenItems(request);
+                }
+                while (request.hasUntakenItem() && hasRoom(slice, sliceBytes)) {
+                    slice.items.addLast(request.takeItem());
+                    sliceBytes += slice.items.getLast().getOperation().body().length;
+                }
+                if (request.hasUntakenItem()) {
+                    queue.addLast(request);
+                }
+            }
+            if (!slice.items.isEmpty()) {
+                slices.addLast(slice);
+                prepareSlice(slice);
+            }
+        }
+    }
+
+    private static boolean hasRoom(Slice slice, int sliceBytes) {
+        return slice.items.size() < MAX_SLICE_OPERATION_COUNT && sliceBytes < MAX_SLICE_BYTES;
+    }
+
+    private void rejectUntakenItems(PendingRequest request) {
+        WriteResult rejection = WriteResult.ofFailure(ApiException.rejected("the write was not admitted within "
+                        + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
+                .toError());
+        while (request.hasUntakenItem()) {
+            completeItem(request.takeItem(), rejection);
+        }
+    }
+
+    private void prepareSlice(Slice slice) {
+        List<Item> items = List.copyOf(slice.items);
+        WriteSchema sliceSchema = refreshSchema();
+        slice.prepared = null;
+        slice.readableSeqNo = store.getReadableSeqNo();
+        term.workers().execute(() -> {
+            WritePreparer.PreparedWrites prepared = preparer.prepareWrites(items, sliceSchema);
+            term.loop().execute(() -> {
+                slice.prepared = prepared;
+                sequenceSlices();
+            });
+        });
+    }
+
+    private WriteSchema refreshSchema() {
+        if (schema.getCatalogSeqNo() != proposer.getCatalog().seqNo()) {
+            schema = new WriteSchema(proposer.getCatalog(), term.settings());
+        }
+        return schema;
+    }
+
+    private void sequenceSlices() {
+        if (proposer.isStopped()) {
+            return;
+        }
+        while (!paused && !slices.isEmpty()) {
+            Slice slice = slices.getFirst();
+            WritePreparer.PreparedWrites prepared = slice.prepared;
+            if (slice.items.isEmpty()) {
+                slices.removeFirst();
+                recentWrites.evictWrites(findEvictableSeqNo(), 0);
+            } else if (prepared == null) {
+                break;
+            } else if (!prepared.hasUsableWrite(refreshSchema())) {
+                prepareSlice(slice);
+            } else if (admitWrite()) {
+                sequenceWrite(slice.items.removeFirst(), prepared.resolveNextWrite());
+            }
+        }
+        fillSlices();
+    }
+
+    /** Returns the position through which eviction invalidates no slice. */
+    private long findEvictableSeqNo() {
+        long seqNo = store.getReadableSeqNo();
+        for (Slice slice : slices) {
+            seqNo = Math.min(seqNo, slice.readableSeqNo);
+        }
+        return seqNo;
+    }
+
+    /** Returns whether one more record may be emitted; if not, pauses the serial step for a while. */
+    private boolean admitWrite() {
+        Duration delay = flowControl.getAdmissionDelay();
+        if (recentWrites.getByteCount() > MAX_RECENT_BYTES) {
+            // This bounds the uncommitted entries too. The eviction may invalidate slices, which are prepared again.
+            recentWrites.evictWrites(store.getReadableSeqNo(), 0);
+            delay = STORE_POLL_INTERVAL;
+        }
+        if (!delay.isZero()) {
+            paused = true;
+            term.loop().schedule(delay, () -> {
+                paused = false;
+                sequenceSlices();
+            });
+        }
+        return !paused;
+    }
+
+    private void sequenceWrite(Item item, Resolution resolution) {
+        switch (resolution) {
+            case Resolution.Unchanged(WriteResult result) -> completeItem(item, result);
+            case Resolution.Changed change -> {
+                DocumentRecord record = change.createRecord(proposer.getNextSeqNo());
+                DocumentState state = DocumentState.ofRecord(record);
+                int recordBytes = record.id().length() + state.getSourceLength();
+                double cost = FlowControl.computeCost(recordBytes);
+                flowControl.chargeCost(cost);
+                recentWrites.addState(change.key(), state);
+                proposer.proposeDocument(record, recordBytes, cost);
+                item.request().noteRecord(record.seqNo());
+                completeItem(item, new WriteResult(change.outcome(), record.version(), record.seqNo(), null));
+            }
+        }
+    }
+
+    private void completeItem(Item item, WriteResult result) {
+        PendingRequest request = item.request();
+        if (request.setResult(item.index(), result)) {
+            proposer.awaitCommit().thenRun(() -> {
+                unanswered.remove(request);
+                addPendingBytes(-request.getByteCount());
+                request.sendResponse();
+            });
+        }
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes the field.
+    private void addPendingBytes(long byteCount) {
+        pendingBytes += byteCount;
+    }
+}

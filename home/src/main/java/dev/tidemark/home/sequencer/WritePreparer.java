@@ -1,0 +1,86 @@
+package dev.tidemark.home.sequencer;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.store.DocumentReader;
+import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.home.write.ParsedWrite;
+import dev.tidemark.home.write.Resolution;
+import dev.tidemark.home.write.WriteSchema;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The parallel step before the sequencer: parses writes, reads their documents, and resolves them. Thread-safe. */
+final class WritePreparer {
+    /** Small updates of large documents would otherwise take unbounded memory. */
+    private static final int MAX_LOADED_BYTES = 1 << 20;
+
+    /**
+     * A speculative resolution, valid while the document is still at {@code baseSeqNo}.
+     *
+     * @param write null if the operation fails whatever the state of its document
+     */
+    private record PreparedWrite(@Nullable ParsedWrite write, long baseSeqNo, Resolution resolution) {}
+
+    /** The speculative resolutions of consecutive operations. Confined to the event loop once it has been returned. */
+    final class PreparedWrites {
+        private final WriteSchema schema;
+        private final long readableSeqNo = store.getReadableSeqNo();
+        private final Queue<PreparedWrite> writes = new ArrayDeque<>();
+
+        private PreparedWrites(WriteSchema schema) {
+            this.schema = schema;
+        }
+
+        /**
+         * Returns whether {@link #resolveNextWrite} may be called. The store lookups saw every write through {@code
+         * readableSeqNo}, so no write is missed as long as every later one is still among the recent writes.
+         */
+        boolean hasUsableWrite(WriteSchema currentSchema) {
+            return !writes.isEmpty()
+                    && schema.getCatalogSeqNo() == currentSchema.getCatalogSeqNo()
+                    && recentWrites.getEvictedSeqNo() <= readableSeqNo;
+        }
+
+        /** Returns the next operation's resolution against the newest state of its document. */
+        Resolution resolveNextWrite() {
+            PreparedWrite prepared = writes.remove();
+            if (prepared.write() != null) {
+                DocumentState newest = recentWrites.findState(prepared.write().getKey());
+                if (newest != null && newest.seqNo() != prepared.baseSeqNo()) {
+                    return prepared.write().resolveWrite(newest);
+                }
+            }
+            return prepared.resolution();
+        }
+    }
+
+    private final DocumentReader store;
+    private final RecentWrites recentWrites;
+
+    WritePreparer(DocumentReader store, RecentWrites recentWrites) {
+        this.store = store;
+        this.recentWrites = recentWrites;
+    }
+
+    /** Prepares a non-empty prefix of {@code items}. */
+    PreparedWrites prepareWrites(List<PendingRequest.Item> items, WriteSchema schema) {
+        PreparedWrites prepared = new PreparedWrites(schema);
+        long loadedBytes = 0;
+        for (int index = 0; index < items.size() && loadedBytes < MAX_LOADED_BYTES; index++) {
+            WriteOperation operation = items.get(index).getOperation();
+            try {
+                ParsedWrite write = new ParsedWrite(operation, schema);
+                DocumentState recent = recentWrites.findState(write.getKey());
+                DocumentState base = recent != null ? recent : store.readDocument(write.getKey(), write.needsSource());
+                loadedBytes += write.needsSource() ? base.getSourceLength() : 0;
+                prepared.writes.add(new PreparedWrite(write, base.seqNo(), write.resolveWrite(base)));
+            } catch (ApiException e) {
+                prepared.writes.add(new PreparedWrite(null, 0, Resolution.ofFailure(e)));
+            }
+        }
+        return prepared;
+    }
+}

@@ -1,0 +1,10 @@
+package dev.tidemark.home.store;
+
+/** Reads documents from a state that only moves forward. Thread-safe. */
+public interface DocumentReader {
+    /** Returns a position through which every record is visible to a read that starts afterwards. */
+    long getReadableSeqNo();
+
+    /** Blocks for the lookup. Throws status 503 if the store is corrupt. */
+    DocumentState readDocument(DocumentKey key, boolean withSource);
+}

@@ -1,0 +1,231 @@
+package dev.tidemark.home.store;
+
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.home.consensus.LogPosition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * The documents and tombstones of every index, with the state of the log that they reflect.
+ *
+ * <p>The database is the subdirectory with the highest number, so that one rename replaces it atomically. Once a
+ * corruption has been found, every operation fails with status 503 until the state is replaced. Any other I/O error is
+ * an {@link UncheckedIOException}. Thread-safe, but calls that change the state must not overlap each other.
+ */
+public final class DocumentStore implements DocumentReader, AutoCloseable {
+    private interface DatabaseOperation<T> {
+        T applyTo(Database database) throws RocksDBException;
+    }
+
+    private final Path directory;
+    private final StoreOptions options;
+    private final AppliedState emptyState;
+    private final Consumer<String> corruptionListener;
+    private final AtomicBoolean corrupt = new AtomicBoolean();
+
+    /** Its write lock excludes every use of the native handles while they are closed. */
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+    private @Nullable Database database;
+    private long databaseNumber;
+    private volatile AppliedState state;
+    private volatile LogPosition durablePosition = LogPosition.NONE;
+
+    /**
+     * Opens or creates the store.
+     *
+     * @param beforeFlush runs before any written update becomes durable
+     * @param corruptionListener receives a message that names the corrupt file, once per corrupt state, possibly
+     *     during this call. It must not block.
+     */
+    public DocumentStore(
+            Path directory,
+            Topology topology,
+            long memoryBytes,
+            Runnable beforeFlush,
+            Consumer<String> corruptionListener) {
+        this.directory = directory;
+        this.options = new StoreOptions(memoryBytes, beforeFlush);
+        this.emptyState = AppliedState.createEmpty(topology);
+        this.corruptionListener = corruptionListener;
+        this.state = emptyState;
+        try {
+            databaseNumber = listDatabaseNumbers().stream().reduce(1L, Math::max);
+            openDatabase();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the document store " + directory + ": " + e, e);
+        }
+    }
+
+    /** Returns the state after the last written update. */
+    public AppliedState getState() {
+        return state;
+    }
+
+    /** Returns the position that was durable at the last {@link #refreshDurablePosition}, opening or replacement. */
+    public LogPosition getDurablePosition() {
+        return durablePosition;
+    }
+
+    public boolean isCorrupt() {
+        return corrupt.get();
+    }
+
+    @Override
+    public long getReadableSeqNo() {
+        return state.seqNo();
+    }
+
+    @Override
+    public DocumentState readDocument(DocumentKey key, boolean withSource) {
+        return useDatabase(database -> database.readDocument(key, withSource));
+    }
+
+    /** Returns a non-empty prefix of the requested range, or empty if the state precedes {@code minimumSeqNo}. */
+    public Optional<RangeScan> scanRange(BackfillRequest request, long minimumSeqNo) {
+        return useDatabase(database -> database.scanRange(request, minimumSeqNo));
+    }
+
+    /** Applies {@code updates}, which are consecutive and not empty, atomically. They are durable after a flush. */
+    public void writeUpdates(List<StoreUpdate> updates) {
+        useDatabase(database -> {
+            database.writeUpdates(state, updates);
+            state = updates.getLast().state();
+            return state;
+        });
+    }
+
+    public void startFlush() {
+        useDatabase(database -> {
+            database.startFlush();
+            return true;
+        });
+    }
+
+    public void refreshDurablePosition() {
+        useDatabase(database -> durablePosition = database.readDurablePosition());
+    }
+
+    /** Creates {@code checkpointDirectory} with the state at or after the last written update. */
+    public void createCheckpoint(Path checkpointDirectory) {
+        useDatabase(database -> {
+            database.createCheckpoint(checkpointDirectory);
+            return true;
+        });
+    }
+
+    /** Replaces the state durably with the checkpoint, which is moved, or with the empty state if that is null. */
+    public void replaceState(@Nullable Path checkpointDirectory) {
+        lock.writeLock().lock();
+        try {
+            closeDatabase();
+            databaseNumber++;
+            if (checkpointDirectory != null) {
+                Files.move(checkpointDirectory, getDatabaseDirectory(), StandardCopyOption.ATOMIC_MOVE);
+            }
+            openDatabase();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot replace the document store " + directory + ": " + e, e);
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    private void openDatabase() throws IOException {
+        Files.createDirectories(getDatabaseDirectory());
+        IOUtils.fsync(directory, true);
+        IOUtils.fsync(directory.resolve(".."), true);
+        for (long number : listDatabaseNumbers()) {
+            if (number != databaseNumber) {
+                IOUtils.rm(directory.resolve(Long.toString(number)));
+            }
+        }
+        state = emptyState;
+        durablePosition = LogPosition.NONE;
+        corrupt.set(false);
+        try (ReadOptions readOptions = new ReadOptions()) {
+            database = new Database(getDatabaseDirectory(), options);
+            state = database.readState(readOptions).orElse(emptyState);
+            durablePosition = state.position();
+        } catch (RocksDBException e) {
+            reportFailure(e);
+        }
+    }
+
+    private List<Long> listDatabaseNumbers() throws IOException {
+        try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
+            return paths.map(path -> path.getFileName().toString())
+                    .filter(name -> name.matches("\\d{1,18}"))
+                    .map(Long::valueOf)
+                    .toList();
+        }
+    }
+
+    private Path getDatabaseDirectory() {
+        return directory.resolve(Long.toString(databaseNumber));
+    }
+
+    private <T> T useDatabase(DatabaseOperation<T> operation) {
+        lock.readLock().lock();
+        try {
+            if (database != null && !corrupt.get()) {
+                return operation.applyTo(database);
+            }
+        } catch (RocksDBException e) {
+            reportFailure(e);
+        } finally {
+            lock.readLock().unlock();
+        }
+        throw ApiException.unavailable("the document store of this log node is corrupt or closed");
+    }
+
+    /** Returns normally only for a corruption or a missing file, which a peer's checkpoint repairs. */
+    private void reportFailure(RocksDBException failure) {
+        String detail = String.valueOf(failure.getMessage());
+        Status status = failure.getStatus();
+        if ((status == null || status.getCode() != Status.Code.Corruption) && !detail.contains("No such file")) {
+            throw new UncheckedIOException(
+                    "I/O error in the document store " + getDatabaseDirectory() + ": " + detail,
+                    new IOException(failure));
+        }
+        if (corrupt.compareAndSet(false, true)) {
+            corruptionListener.accept("corrupt document store " + getDatabaseDirectory() + ": " + detail);
+        }
+    }
+
+    private void closeDatabase() {
+        if (database != null) {
+            database.close();
+            database = null;
+        }
+    }
+
+    /** Flushes the written updates, and closes the store. */
+    @Override
+    public void close() {
+        lock.writeLock().lock();
+        try {
+            closeDatabase();
+            options.close();
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.tidemark.home.store;
+
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
+
+/** Reads one backfill chunk from two iterators over one snapshot. It reads the sources of changed documents only. */
+final class RangeScanner implements AutoCloseable {
+    /** Bounds the time of a scan that finds few changes. */
+    static final int MAX_SCANNED_KEY_COUNT = 200_000;
+
+    private static final int MAX_CHUNK_BYTES = 16 << 20;
+
+    private final RocksIterator metadata;
+    private final RocksIterator sources;
+
+    /** Whether {@code sources} is at the live document that precedes the position of {@code metadata}. */
+    private boolean sourcesAdjacent;
+
+    RangeScanner(RocksIterator metadata, RocksIterator sources) {
+        this.metadata = metadata;
+        this.sources = sources;
+    }
+
+    RangeScan scanRange(BackfillRequest request, AppliedState state) throws RocksDBException {
+        List<DocumentRecord> records = new ArrayList<>();
+        long start = request.range().start();
+        long end = request.range().end();
+        long remainingBytes = Math.min(request.maxBytes(), MAX_CHUNK_BYTES);
+        long previousHash = -1;
+        int scannedKeyCount = 0;
+        for (metadata.seek(DocumentKey.encodeBound(request.indexId(), start)); metadata.isValid(); metadata.next()) {
+            byte[] key = metadata.key();
+            long hash = DocumentKey.decodeHash(key);
+            boolean full = remainingBytes <= 0 || scannedKeyCount >= MAX_SCANNED_KEY_COUNT;
+            if (full && scannedKeyCount > 0 && hash != previousHash) {
+                end = hash;
+                break;
+            }
+            previousHash = hash;
+            scannedKeyCount++;
+            DocumentState document = DocumentState.decodeValue(metadata.value());
+            boolean live = document.kind() == DocumentState.Kind.LIVE;
+            if (document.seqNo() <= request.sinceSeqNo()) {
+                sourcesAdjacent &= !live;
+                continue;
+            }
+            String id = DocumentKey.decodeId(key);
+            remainingBytes -= key.length;
+            if (live) {
+                byte[] source = readSource(key, document.seqNo());
+                remainingBytes -= source.length;
+                records.add(
+                        new DocumentRecord.Put(document.seqNo(), request.indexId(), id, document.version(), source));
+            } else {
+                records.add(new DocumentRecord.Delete(document.seqNo(), request.indexId(), id, document.version()));
+            }
+        }
+        // An iterator also becomes invalid on an error, which must not pass for the end of the range.
+        metadata.status();
+        return new RangeScan(state, new HashRange(start, end), records);
+    }
+
+    private byte[] readSource(byte[] key, long expectedSeqNo) throws RocksDBException {
+        if (sourcesAdjacent) {
+            sources.next();
+        } else {
+            sources.seek(key);
+        }
+        sourcesAdjacent = true;
+        if (sources.isValid() && Arrays.equals(sources.key(), key)) {
+            DocumentState document = DocumentState.decodeValue(sources.value());
+            if (document.seqNo() == expectedSeqNo && document.source() != null) {
+                return document.source();
+            }
+        }
+        sources.status();
+        String message = "no source with seqNo " + expectedSeqNo + " for id [" + DocumentKey.decodeId(key) + "]";
+        throw new RocksDBException(message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+    }
+
+    @Override
+    public void close() {
+        sources.close();
+        metadata.close();
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tidemark.home.write;
+
+import dev.tidemark.core.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Splits an object in UTF-8 JSON, which must already have been checked as well-formed, without parsing its values. */
+final class JsonMembers {
+    /** One member: its quoted name starts at {@code start}, and its value ends before {@code end}. */
+    record Member(byte[] json, String name, int start, int valueStart, int end) {
+        boolean isObject() {
+            return json[valueStart] == '{';
+        }
+
+        byte[] copyValue() {
+            return Arrays.copyOfRange(json, valueStart, end);
+        }
+    }
+
+    private JsonMembers() {}
+
+    /** Returns the members of the object that starts at {@code offset}, after any whitespace. */
+    static List<Member> splitObject(byte[] json, int offset) {
+        List<Member> members = new ArrayList<>();
+        int position = skipWhitespace(json, skipWhitespace(json, offset) + 1);
+        while (json[position] == '"') {
+            int nameEnd = skipString(json, position);
+            int valueStart = skipWhitespace(json, skipWhitespace(json, nameEnd) + 1);
+            int end = skipValue(json, valueStart);
+            members.add(new Member(json, decodeName(json, position, nameEnd), position, valueStart, end));
+            position = skipWhitespace(json, end);
+            if (json[position] == ',') {
+                position = skipWhitespace(json, position + 1);
+            }
+        }
+        return members;
+    }
+
+    /** Takes any input. Jackson alone would also accept a byte order mark, UTF-16 and UTF-32. */
+    static boolean startsWithObject(byte[] json) {
+        int start = skipWhitespace(json, 0);
+        return start + 1 < json.length && json[start] == '{' && json[start + 1] != 0;
+    }
+
+    private static int skipWhitespace(byte[] json, int offset) {
+        int position = offset;
+        while (position < json.length && isWhitespace(json[position])) {
+            position++;
+        }
+        return position;
+    }
+
+    private static boolean isWhitespace(byte value) {
+        return value == ' ' || value == '\n' || value == '\r' || value == '\t';
+    }
+
+    private static String decodeName(byte[] json, int start, int end) {
+        String name = new String(json, start + 1, end - start - 2, StandardCharsets.UTF_8);
+        return name.indexOf('\\') < 0 ? name : Json.MAPPER.readValue(json, start, end - start, String.class);
+    }
+
+    private static int skipString(byte[] json, int start) {
+        int position = start + 1;
+        while (json[position] != '"') {
+            position += json[position] == '\\' ? 2 : 1;
+        }
+        return position + 1;
+    }
+
+    private static int skipValue(byte[] json, int start) {
+        int position = start;
+        int depth = 0;
+        while (true) {
+            byte value = json[position];
+            if (depth == 0 && (value == ',' || value == '}' || isWhitespace(value))) {
+                return position;
+            }
+            if (value == '{' || value == '[') {
+                depth++;
+            } else if (value == '}' || value == ']') {
+                depth--;
+            }
+            position = value == '"' ? skipString(json, position) : position + 1;
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package dev.tidemark.home.write;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.home.api.WriteCondition;
+import dev.tidemark.home.api.WriteCondition.VersionType;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.api.WriteResult.Outcome;
+import dev.tidemark.home.store.DocumentKey;
+import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.home.store.DocumentState.Kind;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A write that has passed every check that needs no document state, and the rules that resolve it. Immutable. */
+public final class ParsedWrite {
+    private static final long PRIMARY_TERM = 1;
+
+    private final WriteOperation operation;
+    private final IndexRules index;
+    private final DocumentKey key;
+    private final WriteCondition condition;
+    private final @Nullable UpdateBody update;
+
+    /** Parses and checks {@code operation}, or throws a 4xx {@link ApiException}. */
+    public ParsedWrite(WriteOperation operation, WriteSchema schema) {
+        this.operation = operation;
+        WriteParameters.checkId(operation.id(), schema.getMaxIdBytes());
+        update = operation.type() == WriteOperation.Type.UPDATE ? UpdateBody.parseBody(operation.body()) : null;
+        condition = Objects.requireNonNullElse(operation.condition(), WriteCondition.NONE);
+        WriteParameters.checkCondition(operation.type(), condition, update != null && update.upsert() != null);
+        index = schema.getIndexRules(operation.indexName());
+        key = new DocumentKey(index.getIndexId(), operation.id());
+        if (operation.type() == WriteOperation.Type.INDEX || operation.type() == WriteOperation.Type.CREATE) {
+            index.validateSource(operation.id(), operation.body());
+        }
+    }
+
+    public DocumentKey getKey() {
+        return key;
+    }
+
+    /** Returns whether {@link #resolveWrite} needs the source of a live document. */
+    public boolean needsSource() {
+        return update != null;
+    }
+
+    /** Returns what this write does to a document in state {@code current}. A pure function. */
+    public Resolution resolveWrite(DocumentState current) {
+        try {
+            if (operation.type() == WriteOperation.Type.DELETE) {
+                checkSeqNo(current);
+                Outcome outcome = current.kind() == Kind.LIVE ? Outcome.DELETED : Outcome.NOT_FOUND;
+                return new Resolution.Changed(key, outcome, computeVersion(current), null);
+            }
+            if (update != null) {
+                return resolveUpdate(update, current);
+            }
+            return resolvePut(current);
+        } catch (ApiException e) {
+            return Resolution.ofFailure(e);
+        }
+    }
+
+    private Resolution resolvePut(DocumentState current) {
+        long version = computeVersion(current);
+        if (current.kind() == Kind.DELETED
+                && !(index.isRecreateAllowed()
+                        && (operation.type() == WriteOperation.Type.CREATE || condition.version() != null))) {
+            throw createDeletedFailure(current);
+        }
+        if (current.kind() == Kind.LIVE && operation.type() == WriteOperation.Type.CREATE) {
+            throw createConflict("document already exists (current version [" + current.version() + "])");
+        }
+        checkSeqNo(current);
+        Outcome outcome = current.kind() == Kind.LIVE ? Outcome.UPDATED : Outcome.CREATED;
+        return new Resolution.Changed(key, outcome, version, operation.body());
+    }
+
+    private Resolution resolveUpdate(UpdateBody body, DocumentState current) {
+        if (current.kind() != Kind.LIVE) {
+            if (body.upsert() == null) {
+                throw new ApiException(404, "document_missing_exception", "[" + key.id() + "]: document missing");
+            }
+            if (current.kind() == Kind.DELETED) {
+                throw createDeletedFailure(current);
+            }
+            index.validateSource(key.id(), body.upsert());
+            return new Resolution.Changed(key, Outcome.CREATED, computeVersion(current), body.upsert());
+        }
+        checkSeqNo(current);
+        SourceMerger.Merged merged = SourceMerger.mergeSource(Objects.requireNonNull(current.source()), body.patch());
+        if (body.detectNoop() && !merged.changed()) {
+            return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
+        }
+        index.validateSource(key.id(), merged.source());
+        return new Resolution.Changed(key, Outcome.UPDATED, computeVersion(current), merged.source());
+    }
+
+    /** Returns the version after this write, or throws the conflict of an external version. */
+    private long computeVersion(DocumentState current) {
+        Long externalVersion = condition.version();
+        if (externalVersion == null) {
+            if (current.version() == Long.MAX_VALUE) {
+                throw createConflict("current version [" + current.version() + "] cannot be incremented");
+            }
+            return current.version() + 1;
+        }
+        // A put at a tombstone's own version would resurrect the document, so external_gte does not permit it.
+        boolean equalAllowed = condition.versionType() == VersionType.EXTERNAL_GTE
+                && (current.kind() == Kind.LIVE || operation.type() == WriteOperation.Type.DELETE);
+        boolean newer = equalAllowed ? externalVersion >= current.version() : externalVersion > current.version();
+        if (current.kind() != Kind.ABSENT && !newer) {
+            throw createConflict("current version [" + current.version() + "] is higher "
+                    + (equalAllowed ? "than" : "or equal to") + " the one provided [" + externalVersion + "]");
+        }
+        return externalVersion;
+    }
+
+    private void checkSeqNo(DocumentState current) {
+        Long ifSeqNo = condition.ifSeqNo();
+        boolean live = current.kind() == Kind.LIVE;
+        if (ifSeqNo == null
+                || (live && ifSeqNo == current.seqNo() && Objects.equals(condition.ifPrimaryTerm(), PRIMARY_TERM))) {
+            return;
+        }
+        throw createConflict("required seqNo [" + ifSeqNo + "], primary term [" + condition.ifPrimaryTerm() + "]. "
+                + (live
+                        ? "current document has seqNo [" + current.seqNo() + "] and primary term [" + PRIMARY_TERM + "]"
+                        : "but no document was found"));
+    }
+
+    private ApiException createConflict(String reason) {
+        return new ApiException(
+                409, "version_conflict_engine_exception", "[" + key.id() + "]: version conflict, " + reason);
+    }
+
+    private ApiException createDeletedFailure(DocumentState tombstone) {
+        return new ApiException(
+                410,
+                "document_deleted_exception",
+                "[" + key.id() + "]: the document was deleted at version [" + tombstone.version() + "]; "
+                        + (index.isRecreateAllowed()
+                                ? "only a create or a higher external version starts the id again"
+                                : "a delete is final unless the index has the setting [allow_recreate]"));
+    }
+}

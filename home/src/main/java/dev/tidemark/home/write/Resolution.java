@@ -1,0 +1,27 @@
+package dev.tidemark.home.write;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.api.WriteResult.Outcome;
+import dev.tidemark.home.store.DocumentKey;
+import org.jspecify.annotations.Nullable;
+
+/** What a write does to one state of its document. */
+public sealed interface Resolution {
+    /** The write emits no record: it failed, or it is a no-op. */
+    record Unchanged(WriteResult result) implements Resolution {}
+
+    /** The write emits a record: a put of {@code source}, or a tombstone if that is null. */
+    record Changed(DocumentKey key, Outcome outcome, long version, byte @Nullable [] source) implements Resolution {
+        public DocumentRecord createRecord(long seqNo) {
+            return source == null
+                    ? new DocumentRecord.Delete(seqNo, key.indexId(), key.id(), version)
+                    : new DocumentRecord.Put(seqNo, key.indexId(), key.id(), version, source);
+        }
+    }
+
+    static Resolution ofFailure(ApiException failure) {
+        return new Unchanged(WriteResult.ofFailure(failure.toError()));
+    }
+}

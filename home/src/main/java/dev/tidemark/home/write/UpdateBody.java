@@ -1,0 +1,75 @@
+package dev.tidemark.home.write;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.home.write.JsonMembers.Member;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+
+/**
+ * The body of an update.
+ *
+ * @param patch the partial document
+ * @param upsert the document to create if the id has none, or null
+ */
+record UpdateBody(byte[] patch, byte @Nullable [] upsert, boolean detectNoop) {
+    /** Parses {@code body}, or throws status 400. */
+    static UpdateBody parseBody(byte[] body) {
+        checkWellFormedObject(body);
+        byte[] patch = null;
+        byte[] upsert = null;
+        boolean docAsUpsert = false;
+        boolean detectNoop = true;
+        for (Member member : JsonMembers.splitObject(body, 0)) {
+            switch (member.name()) {
+                case "doc" -> patch = parseObject(member);
+                case "upsert" -> upsert = parseObject(member);
+                case "doc_as_upsert" -> docAsUpsert = parseBoolean(member);
+                case "detect_noop" -> detectNoop = parseBoolean(member);
+                default ->
+                    throw createParseFailure("unsupported field [" + member.name()
+                            + "]; expected one of [doc, upsert, doc_as_upsert, detect_noop]");
+            }
+        }
+        if (patch == null) {
+            throw WriteParameters.createValidationFailure("doc is missing");
+        }
+        return new UpdateBody(patch, docAsUpsert ? patch : upsert, detectNoop);
+    }
+
+    private static void checkWellFormedObject(byte[] body) {
+        if (!JsonMembers.startsWithObject(body)) {
+            throw createParseFailure("expected a JSON object in UTF-8");
+        }
+        try (JsonParser parser = Json.MAPPER.createParser(body)) {
+            parser.nextToken();
+            parser.skipChildren();
+            if (parser.nextToken() != null) {
+                throw createParseFailure("unexpected content after the JSON object");
+            }
+        } catch (JacksonException e) {
+            throw createParseFailure(e.getOriginalMessage());
+        }
+    }
+
+    private static byte[] parseObject(Member member) {
+        if (!member.isObject()) {
+            throw createParseFailure("[" + member.name() + "] must be an object");
+        }
+        return member.copyValue();
+    }
+
+    private static boolean parseBoolean(Member member) {
+        return switch (new String(member.copyValue(), StandardCharsets.UTF_8)) {
+            case "true", "\"true\"" -> true;
+            case "false", "\"false\"" -> false;
+            default -> throw createParseFailure("[" + member.name() + "] must be true or false");
+        };
+    }
+
+    private static ApiException createParseFailure(String reason) {
+        return new ApiException(400, "x_content_parse_exception", "[UpdateRequest] " + reason);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.home.write;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.Settings;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The indexes and limits that writes are checked against under one catalog. Thread-safe. */
+public final class WriteSchema {
+    private final Catalog catalog;
+    private final Settings settings;
+    private final int maxIdBytes;
+    private final Map<String, IndexRules> rulesByIndexName = new ConcurrentHashMap<>();
+
+    public WriteSchema(Catalog catalog, Settings settings) {
+        this.catalog = catalog;
+        this.settings = settings;
+        maxIdBytes = settings.get(CoreSettings.MAX_ID_BYTES);
+    }
+
+    public long getCatalogSeqNo() {
+        return catalog.seqNo();
+    }
+
+    int getMaxIdBytes() {
+        return maxIdBytes;
+    }
+
+    /** Throws status 404 for an unknown index. */
+    IndexRules getIndexRules(String indexName) {
+        IndexRules rules = rulesByIndexName.get(indexName);
+        return rules != null
+                ? rules
+                : rulesByIndexName.computeIfAbsent(
+                        indexName, _ -> new IndexRules(catalog.getIndex(indexName), settings));
+    }
+}
