@@ -72,6 +72,11 @@ public final class RecordCodec {
         return records;
     }
 
+    /** Returns the uncompressed size of {@code encoded} in bytes, without decoding it. */
+    public static long getDecodedSize(byte[] encoded) {
+        return encoded[0] == ZSTD_V1 ? Zstd.getFrameContentSize(encoded, 1, encoded.length - 1) : encoded.length;
+    }
+
     private static void writeRecord(DataOutput output, LogRecord record) throws IOException {
         switch (record) {
             case DocumentRecord document -> {

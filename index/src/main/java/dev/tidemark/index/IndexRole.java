@@ -1,0 +1,129 @@
+package dev.tidemark.index;
+
+import dev.tidemark.channel.RelayChannelClient;
+import dev.tidemark.channel.backfill.BackfillClient;
+import dev.tidemark.channel.readpoint.RelayRegionLink;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.index.lucene.LuceneNodeStorage;
+import dev.tidemark.index.lucene.LuceneSnapshot;
+import dev.tidemark.index.replica.NodeServices;
+import dev.tidemark.index.replica.ReplicaManager;
+import dev.tidemark.index.runtime.IndexExecutors;
+import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.ThreadPriority;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.apache.lucene.search.IndexSearcher;
+
+/** The index role of a node: its replicas on Lucene, and the searches on them. */
+public final class IndexRole implements ShardViews, AutoCloseable {
+    private static final int DISK_THREAD_COUNT = 8;
+    private static final long CLOSE_TIMEOUT_SECONDS = 10;
+
+    private final List<ExecutorService> pools = new ArrayList<>();
+    private final ReplicaManager replicas;
+
+    private IndexRole(RoleContext context, Path directory) throws IOException {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        IndexExecutors executors = new IndexExecutors(
+                createPool("index-live-", Math.max(4, coreCount), () -> {}),
+                createPool("index-bulk-", coreCount, ThreadPriority::lowerCurrentThread),
+                createPool("index-disk-", DISK_THREAD_COUNT, () -> {}));
+        IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
+        LuceneNodeStorage storage = new LuceneNodeStorage(directory, metrics);
+        NodeServices services = new NodeServices(
+                context,
+                storage,
+                RelayChannelClient.start(context),
+                new BackfillClient(context)::fetchFromHome,
+                executors,
+                metrics);
+        replicas = new ReplicaManager(
+                services, storage.listShards(), listener -> RelayRegionLink.start(context, listener));
+        Gauge.builder("tidemark.index.replicas", replicas, ReplicaManager::getReplicaCount)
+                .register(context.metrics());
+    }
+
+    /** Starts the role with its files in {@code directory}, without waiting for other nodes. */
+    public static IndexRole start(RoleContext context, Path directory) {
+        try {
+            return new IndexRole(context, directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot open the index directory " + directory + ": " + e, e);
+        }
+    }
+
+    @Override
+    public Optional<ShardView> acquireView(ShardId shard, long seqNo) {
+        return replicas.acquireTick(shard, seqNo)
+                .map(tick -> new SnapshotView(
+                        shard, tick.layout(), (LuceneSnapshot) tick.held().snapshot()));
+    }
+
+    @Override
+    public void failReplica(ShardId shard, Throwable cause) {
+        replicas.failReplica(shard, cause);
+    }
+
+    /** Waits briefly for running tasks. Nothing needs flushing: a restart replays from the last commit. */
+    @Override
+    public void close() {
+        replicas.closeReplicas()
+                .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        pools.forEach(ExecutorService::shutdown);
+    }
+
+    /** The callers bound the queue: one step per subscription, one window of chunks, a few file tasks per replica. */
+    private Executor createPool(String namePrefix, int threadCount, Runnable initializeThread) {
+        ThreadFactory threads = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+        ExecutorService pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                worker -> threads.newThread(() -> {
+                    initializeThread.run();
+                    worker.run();
+                }),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pools.add(pool);
+        return pool;
+    }
+
+    private record SnapshotView(ShardId shard, Layout layout, LuceneSnapshot snapshot) implements ShardView {
+        @Override
+        public ShardId getShard() {
+            return shard;
+        }
+
+        @Override
+        public Layout getLayout() {
+            return layout;
+        }
+
+        @Override
+        public IndexSearcher getSearcher() {
+            return snapshot.getSearcher();
+        }
+
+        @Override
+        public void close() {
+            snapshot.close();
+        }
+    }
+}

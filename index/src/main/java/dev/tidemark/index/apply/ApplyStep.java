@@ -1,0 +1,57 @@
+package dev.tidemark.index.apply;
+
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.LogRecord;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies consecutive batches, of which only the final state will be read: the last record per id. */
+public final class ApplyStep {
+    /** Bounds the decoded records in memory, whatever the compression ratio of the batches. */
+    private static final int MAX_BUFFERED_BYTES = 4 << 20;
+
+    private static final int RECORD_OVERHEAD_BYTES = 128;
+
+    /** Receives the records to apply. */
+    public interface RecordSink {
+        void applyRecord(DocumentRecord record) throws IOException;
+    }
+
+    private ApplyStep() {}
+
+    /** Passes the document records after {@code afterSeqNo} to {@code sink}, and returns their count. */
+    static int applyBatches(List<Batch> batches, long afterSeqNo, RecordSink sink) throws IOException {
+        Map<String, DocumentRecord> lastRecords = new LinkedHashMap<>();
+        long bufferedBytes = 0;
+        int recordCount = 0;
+        for (Batch batch : batches) {
+            for (LogRecord record : batch.decodeRecords()) {
+                if (record instanceof DocumentRecord document && document.seqNo() > afterSeqNo) {
+                    DocumentRecord replaced = lastRecords.put(document.id(), document);
+                    bufferedBytes += estimateBytes(document) - (replaced == null ? 0 : estimateBytes(replaced));
+                    recordCount++;
+                }
+            }
+            if (bufferedBytes > MAX_BUFFERED_BYTES) {
+                drainRecords(lastRecords, sink);
+                bufferedBytes = 0;
+            }
+        }
+        drainRecords(lastRecords, sink);
+        return recordCount;
+    }
+
+    private static int estimateBytes(DocumentRecord record) {
+        return RECORD_OVERHEAD_BYTES + (record instanceof DocumentRecord.Put put ? put.source().length : 0);
+    }
+
+    private static void drainRecords(Map<String, DocumentRecord> records, RecordSink sink) throws IOException {
+        for (DocumentRecord record : records.values()) {
+            sink.applyRecord(record);
+        }
+        records.clear();
+    }
+}

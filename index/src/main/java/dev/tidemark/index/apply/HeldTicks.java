@@ -1,0 +1,81 @@
+package dev.tidemark.index.apply;
+
+import dev.tidemark.core.record.Tick;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+
+/** The exact snapshots of one replica, by tick. {@link #acquireTick} is thread-safe; the rest is for the event loop. */
+public final class HeldTicks {
+    private static final int TICKS_PER_LEVEL = 2;
+
+    private final ConcurrentNavigableMap<Long, HeldTick> ticks = new ConcurrentSkipListMap<>();
+    private final Consumer<HeldTick> releaser;
+
+    /** Creates an empty set that passes each reference that it drops to {@code releaser}. */
+    public HeldTicks(Consumer<HeldTick> releaser) {
+        this.releaser = releaser;
+    }
+
+    /** Takes over the reference {@code held}. */
+    public void addTick(HeldTick held) {
+        HeldTick replaced = ticks.put(held.getSeqNo(), held);
+        if (replaced != null) {
+            releaser.accept(replaced);
+        }
+    }
+
+    /** Returns a new reference to the snapshot at exactly {@code seqNo}. */
+    public Optional<HeldTick> acquireTick(long seqNo) {
+        HeldTick held = ticks.get(seqNo);
+        return held != null && held.snapshot().tryAcquire() ? Optional.of(held) : Optional.empty();
+    }
+
+    public boolean containsTick(long seqNo) {
+        return ticks.containsKey(seqNo);
+    }
+
+    /** Returns the newest snapshot at or before {@code seqNo}, without adding a reference. */
+    public Optional<HeldTick> findNewest(long seqNo) {
+        return Optional.ofNullable(ticks.floorEntry(seqNo)).map(Map.Entry::getValue);
+    }
+
+    /** Returns the ticks before {@code endSeqNo}, ascending. */
+    public List<Tick> listTicks(long endSeqNo) {
+        return ticks.headMap(endSeqNo).values().stream()
+                .map(held -> held.state().tick())
+                .toList();
+    }
+
+    /**
+     * Keeps the newest two ticks of each level above the point, the newest tick at or before the point, and the ticks
+     * from {@code recentPointSeqNo} to the point, which reads in flight may use.
+     */
+    public void pruneTicks(long recentPointSeqNo, long pointSeqNo) {
+        int[] countByLevel = new int[Long.SIZE + 1];
+        boolean newestAtPoint = true;
+        for (HeldTick held : new ArrayList<>(ticks.descendingMap().values())) {
+            boolean kept;
+            if (held.getSeqNo() > pointSeqNo) {
+                kept = ++countByLevel[held.state().tick().getLevel()] <= TICKS_PER_LEVEL;
+            } else {
+                kept = newestAtPoint || held.getSeqNo() >= recentPointSeqNo;
+                newestAtPoint = false;
+            }
+            if (!kept) {
+                ticks.remove(held.getSeqNo());
+                releaser.accept(held);
+            }
+        }
+    }
+
+    public void releaseAll() {
+        List<HeldTick> released = new ArrayList<>(ticks.values());
+        ticks.clear();
+        released.forEach(releaser);
+    }
+}

@@ -1,0 +1,213 @@
+package dev.tidemark.index.apply;
+
+import dev.tidemark.channel.ChannelClient;
+import dev.tidemark.channel.Checkpoint;
+import dev.tidemark.channel.ShardFilter;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.CatalogRecord;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.index.backfill.Backfill;
+import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.store.BackfillProgress;
+import dev.tidemark.index.store.ShardState;
+import dev.tidemark.index.store.ShardWriter;
+import dev.tidemark.index.store.Snapshot;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one subscription to one writer, from a start position to the first gap, and opens snapshots at ticks. One
+ * step runs on the live executor at a time, so a snapshot never includes a record past its tick. Confined to the event
+ * loop.
+ */
+public final class ShardApplier {
+    /** The replica that owns the applier. */
+    public interface Owner {
+        /** Returns the tick that must not be skipped. */
+        long getPointSeqNo();
+
+        /** Takes over a snapshot: an exact one, or one that {@link #requestProgressSnapshot} asked for. */
+        void onSnapshot(HeldTick held);
+
+        /** Every record before the gap has been applied. The applier does nothing more. */
+        void onGap(Checkpoint checkpoint);
+    }
+
+    /** What all appliers of a node share. */
+    public record Environment(ChannelClient channel, Executor executor, IndexMetrics metrics) {}
+
+    private final Environment environment;
+    private final TaskScope scope;
+    private final ShardWriter writer;
+    private final Owner owner;
+    private final BatchQueue queue;
+    private final ChannelClient.Subscription subscription;
+
+    /** Null once the writer is exact. */
+    private @Nullable Backfill backfill;
+
+    private @Nullable Checkpoint gap;
+    private @Nullable Tick appliedTick;
+    private long appliedSeqNo;
+    private long dispatchedSeqNo;
+    private long exactFromSeqNo;
+    private History history;
+    private boolean stepRunning;
+    private boolean progressSnapshotRequested;
+
+    /**
+     * Subscribes after {@code start}.
+     *
+     * @param scope for this applier and {@code backfill} alone
+     * @param backfill continues {@code start.backfill()}, or is null if that is
+     */
+    public ShardApplier(
+            Environment environment,
+            TaskScope scope,
+            ShardFilter filter,
+            ShardWriter writer,
+            StreamPosition start,
+            @Nullable Backfill backfill,
+            Owner owner) {
+        this.environment = environment;
+        this.scope = scope;
+        this.writer = writer;
+        this.backfill = backfill;
+        this.owner = owner;
+        queue = new BatchQueue(start.seqNo());
+        appliedSeqNo = start.seqNo();
+        dispatchedSeqNo = start.seqNo();
+        appliedTick = start.tick();
+        exactFromSeqNo = start.exactFromSeqNo();
+        history = start.history();
+        subscription = environment.channel().subscribe(appliedSeqNo, history, filter, new StreamListener());
+        if (backfill != null) {
+            backfill.start(appliedSeqNo, history, this::runNextStep);
+        }
+    }
+
+    /** Returns the position through the last completed step. The writer may hold later records. */
+    public StreamPosition getPosition() {
+        return new StreamPosition(
+                appliedSeqNo, appliedTick, history, exactFromSeqNo, backfill == null ? null : backfill.getProgress());
+    }
+
+    /** Returns the position after which the writer holds no record. */
+    public long getDispatchedSeqNo() {
+        return dispatchedSeqNo;
+    }
+
+    public @Nullable Backfill getBackfill() {
+        return backfill;
+    }
+
+    /** Asks for a snapshot of the unfinished backfill at the next tick. */
+    public void requestProgressSnapshot() {
+        progressSnapshotRequested = true;
+        runNextStep();
+    }
+
+    /** Ends the subscription, and passes the position to {@code onStopped} once no task uses the writer. */
+    public void stop(Consumer<StreamPosition> onStopped) {
+        subscription.close();
+        scope.close(() -> onStopped.accept(getPosition()));
+    }
+
+    private void runNextStep() {
+        if (stepRunning || !scope.isOpen()) {
+            return;
+        }
+        List<Batch> batches = queue.takeStep(owner.getPointSeqNo());
+        if (!batches.isEmpty()) {
+            runStep(batches, batches.getLast().lastSeqNo(), batches.getLast().tick());
+        } else if (appliedTick != null && backfill != null && isSnapshotDue()) {
+            // An idle home sends no further tick, so the backfill's result is opened at the current one.
+            runStep(batches, appliedSeqNo, appliedTick);
+        } else if (gap != null) {
+            owner.onGap(gap);
+        }
+    }
+
+    private boolean isSnapshotDue() {
+        return backfill == null || backfill.getProgress().isComplete() || progressSnapshotRequested;
+    }
+
+    private void runStep(List<Batch> batches, long endSeqNo, @Nullable Tick endTick) {
+        stepRunning = true;
+        dispatchedSeqNo = endSeqNo;
+        long afterSeqNo = appliedSeqNo;
+        ApplyStep.RecordSink sink =
+                backfill == null ? record -> writer.applyRecord(record, false) : backfill.beginLiveStep(endSeqNo);
+        TaskScope.Action applyBatches = () ->
+                environment.metrics().appliedRecords().increment(ApplyStep.applyBatches(batches, afterSeqNo, sink));
+        if (endTick == null || !isSnapshotDue()) {
+            scope.submitAction(environment.executor(), applyBatches, () -> {
+                finishStep(batches, endSeqNo, endTick);
+                runNextStep();
+            });
+            return;
+        }
+        // Read before the snapshot opens, so that the snapshot holds every chunk before the stored cursor.
+        BackfillProgress progress = backfill == null ? null : backfill.getProgress();
+        progressSnapshotRequested = false;
+        scope.submitTask(
+                environment.executor(),
+                () -> {
+                    applyBatches.run();
+                    return writer.openSnapshot();
+                },
+                snapshot -> {
+                    finishStep(batches, endSeqNo, endTick);
+                    publishSnapshot(endTick, progress, snapshot);
+                    runNextStep();
+                });
+    }
+
+    private void finishStep(List<Batch> batches, long endSeqNo, @Nullable Tick endTick) {
+        stepRunning = false;
+        appliedSeqNo = endSeqNo;
+        appliedTick = endTick;
+        for (Batch batch : batches) {
+            if (batch.hasCatalog() && batch.decodeRecords().getFirst() instanceof CatalogRecord record) {
+                history = record.catalog().history();
+            }
+            subscription.releaseCredit(batch);
+        }
+        if (backfill != null) {
+            backfill.finishLiveStep(appliedSeqNo, history);
+        }
+    }
+
+    private void publishSnapshot(Tick tick, @Nullable BackfillProgress progress, Snapshot snapshot) {
+        boolean completesBackfill = progress != null && progress.isComplete() && tick.seqNo() >= progress.highestMark();
+        if (completesBackfill) {
+            backfill = null;
+            exactFromSeqNo = tick.seqNo();
+        }
+        ShardState state = new ShardState(
+                tick, history, exactFromSeqNo, completesBackfill ? null : progress, writer.getUnindexedDocumentError());
+        owner.onSnapshot(new HeldTick(state, snapshot));
+    }
+
+    private final class StreamListener implements ChannelClient.Listener {
+        @Override
+        public void onBatch(Batch batch) {
+            if (gap == null && scope.isOpen()) {
+                queue.addBatch(batch);
+                runNextStep();
+            }
+        }
+
+        @Override
+        public void onGap(Checkpoint checkpoint) {
+            if (gap == null) {
+                gap = checkpoint;
+                runNextStep();
+            }
+        }
+    }
+}

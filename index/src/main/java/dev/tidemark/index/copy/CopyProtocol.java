@@ -1,0 +1,46 @@
+package dev.tidemark.index.copy;
+
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.ShardStorage.CommitFile;
+import dev.tidemark.transport.Message;
+import dev.tidemark.transport.Request;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** The messages with which a replica copies the commit of a peer in its region. */
+public final class CopyProtocol {
+    private CopyProtocol() {}
+
+    /** Asks for the newest exact commit. The peer keeps it for as long as requests for its files keep arriving. */
+    public record DescribeCommitRequest(ShardId shard) implements Request<CommitDescription> {
+        @Override
+        public Class<CommitDescription> getResponseType() {
+            return CommitDescription.class;
+        }
+    }
+
+    /** A commit and its files. */
+    public record CommitDescription(Commit commit, List<CommitFile> files) {}
+
+    /** Asks for {@code length} bytes of one file of a described commit. */
+    public record FileChunkRequest(ShardId shard, long commitId, String name, long offset, int length)
+            implements Request<FileChunk> {
+        @Override
+        public Class<FileChunk> getResponseType() {
+            return FileChunk.class;
+        }
+    }
+
+    /** Bytes of a file, and their CRC-32C. */
+    public record FileChunk(byte[] bytes, long checksum) {
+        public static FileChunk ofBytes(byte[] bytes) {
+            CRC32C checksum = new CRC32C();
+            checksum.update(bytes);
+            return new FileChunk(bytes, checksum.getValue());
+        }
+    }
+
+    /** Tells a peer that a file copied from it was corrupt, so that it verifies its own commit. */
+    public record CorruptCopyNotice(ShardId shard) implements Message {}
+}

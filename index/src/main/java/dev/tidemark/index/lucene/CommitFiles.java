@@ -1,0 +1,93 @@
+package dev.tidemark.index.lucene;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.SegmentCommitInfo;
+import org.apache.lucene.index.SegmentInfo;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.StandardDirectoryReader;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.StringHelper;
+
+/**
+ * Turns a near-real-time reader into a standard Lucene commit in another directory, without involving its writer.
+ *
+ * <p>{@code IndexWriter.commit} stores whatever the writer holds at that moment, which is past the read point. A reader
+ * is exactly one tick: its segment files are immutable and stay on disk while it is open, so they are hard-linked, and
+ * its deletions, which exist only in memory, are written beside them.
+ */
+final class CommitFiles {
+    private static final long NO_GENERATION = -1;
+
+    private CommitFiles() {}
+
+    /** Writes the documents of {@code snapshot} durably into the empty directory {@code target} at {@code path}. */
+    static void writeSnapshot(LuceneSnapshot snapshot, Directory target, Path path) throws IOException {
+        SegmentInfos source = ((StandardDirectoryReader) snapshot.getReader()).getSegmentInfos();
+        SegmentInfos commit = new SegmentInfos(source.getIndexCreatedVersionMajor());
+        // A writer that starts from the commit must not reuse a segment name.
+        commit.counter = source.counter;
+        List<String> segmentFiles = new ArrayList<>();
+        for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
+            SegmentReader segment = (SegmentReader) leaf.reader();
+            segmentFiles.addAll(segment.getSegmentInfo().info.files());
+            commit.add(writeDeletions(segment, target));
+        }
+        target.sync(List.of(target.listAll()));
+        snapshot.getWriter().syncFiles(segmentFiles);
+        linkFiles(segmentFiles, snapshot.getWriter().getPath(), path);
+        commit.commit(target);
+    }
+
+    static void linkFiles(Iterable<String> names, Path source, Path target) throws IOException {
+        for (String name : names) {
+            Files.createLink(target.resolve(name), source.resolve(name));
+        }
+    }
+
+    /** Returns the names of all Lucene files of the commit in {@code directory}, in ascending order. */
+    static List<String> listFiles(Directory directory) throws IOException {
+        return SegmentInfos.readLatestCommit(directory).files(true).stream()
+                .sorted()
+                .toList();
+    }
+
+    /** Checks the checksum of every file of the commit in {@code directory}, and returns the bytes read. */
+    static long verifyFiles(Directory directory) throws IOException {
+        long byteCount = 0;
+        for (String name : listFiles(directory)) {
+            try (IndexInput input = directory.openInput(name, IOContext.READONCE)) {
+                CodecUtil.checksumEntireFile(input);
+                byteCount += input.length();
+            }
+        }
+        return byteCount;
+    }
+
+    private static SegmentCommitInfo writeDeletions(SegmentReader segment, Directory target) throws IOException {
+        SegmentInfo info = segment.getSegmentInfo().info;
+        SegmentCommitInfo withoutDeletions = describeSegment(info, 0, NO_GENERATION);
+        int deletedCount = segment.numDeletedDocs();
+        if (deletedCount == 0) {
+            return withoutDeletions;
+        }
+        info.getCodec()
+                .liveDocsFormat()
+                .writeLiveDocs(segment.getLiveDocs(), target, withoutDeletions, deletedCount, IOContext.DEFAULT);
+        return describeSegment(info, deletedCount, withoutDeletions.getNextDelGen());
+    }
+
+    /** The writer uses neither soft deletes nor doc-values updates, so a segment has no other generations. */
+    private static SegmentCommitInfo describeSegment(SegmentInfo info, int deletedCount, long deletionGeneration) {
+        return new SegmentCommitInfo(
+                info, deletedCount, 0, deletionGeneration, NO_GENERATION, NO_GENERATION, StringHelper.randomId());
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tidemark.index.lucene;
+
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.store.NodeStorage;
+import dev.tidemark.index.store.ShardStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
+import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IOUtils;
+
+/** One directory per shard, and one heap budget that all writers of the node share. Thread-safe. */
+public final class LuceneNodeStorage implements NodeStorage {
+    private static final Pattern SHARD_DIRECTORY_NAME = Pattern.compile("(\\d{1,18})-(\\d{1,9})-(\\d{1,9})");
+    private static final long MIN_BUFFER_BYTES = 1 << 20;
+    private static final long MAX_BUFFER_BYTES = 256 << 20;
+
+    private final Path path;
+    private final IndexMetrics metrics;
+    private final IOFunction<Path, Directory> directoryFactory;
+    private final long bufferBudgetBytes = Runtime.getRuntime().maxMemory() / 8;
+
+    /** Guarded by this. */
+    private final List<LuceneWriter> writers = new ArrayList<>();
+
+    public LuceneNodeStorage(Path path, IndexMetrics metrics) {
+        this(path, metrics, directory -> new MMapDirectory(directory, NoLockFactory.INSTANCE));
+    }
+
+    /** Creates a storage that opens each of its Lucene directories with {@code directoryFactory}. */
+    public LuceneNodeStorage(Path path, IndexMetrics metrics, IOFunction<Path, Directory> directoryFactory) {
+        this.path = path;
+        this.metrics = metrics;
+        this.directoryFactory = directoryFactory;
+    }
+
+    @Override
+    public List<ShardId> listShards() throws IOException {
+        Files.createDirectories(path);
+        IOUtils.fsync(path.resolve(".."), true);
+        try (Stream<Path> children = Files.list(path)) {
+            return children.map(child ->
+                            SHARD_DIRECTORY_NAME.matcher(child.getFileName().toString()))
+                    .filter(Matcher::matches)
+                    .map(name -> new ShardId(
+                            Long.parseLong(name.group(1)),
+                            Integer.parseInt(name.group(2)),
+                            Integer.parseInt(name.group(3))))
+                    .toList();
+        }
+    }
+
+    @Override
+    public ShardStorage openShard(ShardId shard, Layout layout, Consumer<Throwable> onFailure) {
+        return new LuceneShardStorage(this, shard, layout, path.resolve(shard.toString()), onFailure);
+    }
+
+    @Override
+    public void deleteShard(ShardId shard) throws IOException {
+        IOUtils.rm(path.resolve(shard.toString()));
+    }
+
+    IndexMetrics getMetrics() {
+        return metrics;
+    }
+
+    Directory openDirectory(Path directory) throws IOException {
+        return directoryFactory.apply(directory);
+    }
+
+    synchronized void registerWriter(LuceneWriter writer) {
+        writers.add(writer);
+        distributeBufferBudget();
+    }
+
+    synchronized void unregisterWriter(LuceneWriter writer) {
+        writers.remove(writer);
+        distributeBufferBudget();
+    }
+
+    private void distributeBufferBudget() {
+        for (LuceneWriter writer : writers) {
+            writer.setBufferBytes(Math.clamp(bufferBudgetBytes / writers.size(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
+        }
+    }
+}

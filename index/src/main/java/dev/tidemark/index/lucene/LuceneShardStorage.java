@@ -1,0 +1,266 @@
+package dev.tidemark.index.lucene;
+
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.runtime.FileDisk;
+import dev.tidemark.core.runtime.StateFile;
+import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.ShardState;
+import dev.tidemark.index.store.ShardStorage;
+import dev.tidemark.index.store.ShardWriter;
+import dev.tidemark.index.store.Snapshot;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexFormatTooNewException;
+import org.apache.lucene.index.IndexFormatTooOldException;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one replica. Each {@code commit-N} directory is a complete Lucene index plus a state file, which is
+ * written last and deleted first. Each {@code scratch-N} directory belongs to a writer and is not durable. The
+ * directories share their segment files through hard links.
+ */
+final class LuceneShardStorage implements ShardStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(LuceneShardStorage.class);
+    private static final String STATE_FILE_NAME = "commit.state";
+    private static final int STATE_FORMAT_VERSION = 1;
+    private static final Pattern COMMIT_DIRECTORY_NAME = Pattern.compile("commit-(\\d{1,18})");
+    private static final Pattern LUCENE_FILE_NAME = Pattern.compile("\\w[\\w.-]*");
+
+    private final LuceneNodeStorage node;
+    private final ShardId shard;
+    private final Layout layout;
+    private final Path path;
+    private final Consumer<Throwable> onFailure;
+    private final AtomicLong lastId = new AtomicLong();
+    private final List<LuceneWriter> writers = new CopyOnWriteArrayList<>();
+
+    /** For each commit that this process wrote, the identity of the reader that it was written from. */
+    private final Map<Long, IndexReader.CacheKey> committedReaders = new ConcurrentHashMap<>();
+
+    LuceneShardStorage(LuceneNodeStorage node, ShardId shard, Layout layout, Path path, Consumer<Throwable> onFailure) {
+        this.node = node;
+        this.shard = shard;
+        this.layout = layout;
+        this.path = path;
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    public List<Commit> loadCommits() throws IOException {
+        Files.createDirectories(path);
+        IOUtils.fsync(path.resolve(".."), true);
+        List<Path> children;
+        try (Stream<Path> listing = Files.list(path)) {
+            children = listing.sorted().toList();
+        }
+        List<Commit> commits = new ArrayList<>();
+        for (Path child : children) {
+            Matcher name = COMMIT_DIRECTORY_NAME.matcher(child.getFileName().toString());
+            if (name.matches()) {
+                long id = Long.parseLong(name.group(1));
+                lastId.accumulateAndGet(id, Math::max);
+                Optional<Commit> commit = loadCommit(id);
+                commit.ifPresent(commits::add);
+                if (commit.isEmpty()) {
+                    deleteCommit(id);
+                }
+            } else {
+                IOUtils.rm(child);
+            }
+        }
+        return commits;
+    }
+
+    @Override
+    public ShardWriter openWriter(@Nullable Commit base) throws IOException {
+        Path scratchPath = Files.createDirectory(path.resolve("scratch-" + lastId.incrementAndGet()));
+        if (base != null) {
+            try (Directory directory = openCommitDirectory(base.id())) {
+                CommitFiles.linkFiles(CommitFiles.listFiles(directory), getCommitPath(base.id()), scratchPath);
+            }
+        }
+        String error = base == null ? null : base.state().unindexedDocumentError();
+        LuceneWriter writer = new LuceneWriter(node, shard, Schema.of(layout), scratchPath, error, onFailure);
+        writers.removeIf(LuceneWriter::isDestroyed);
+        writers.add(writer);
+        node.registerWriter(writer);
+        return writer;
+    }
+
+    @Override
+    public Snapshot openSnapshot(Commit commit) throws IOException {
+        // The reader maps its files now, and needs the directory no longer.
+        try (Directory directory = openCommitDirectory(commit.id())) {
+            return new LuceneSnapshot(shard.indexId(), DirectoryReader.open(directory), null);
+        }
+    }
+
+    @Override
+    public Commit writeCommit(Snapshot snapshot, ShardState state, @Nullable Commit replaceable) throws IOException {
+        long startNanos = System.nanoTime();
+        LuceneSnapshot source = (LuceneSnapshot) snapshot;
+        IndexReader.CacheKey readerKey = source.getReader().getReaderCacheHelper().getKey();
+        long id;
+        if (replaceable != null && readerKey.equals(committedReaders.get(replaceable.id()))) {
+            id = replaceable.id();
+        } else {
+            id = beginImport();
+            try (Directory directory = openCommitDirectory(id)) {
+                CommitFiles.writeSnapshot(source, directory, getCommitPath(id));
+            }
+            committedReaders.put(id, readerKey);
+        }
+        getStateFile(id).writeValue(state);
+        node.getMetrics().commitDuration().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        return new Commit(id, state);
+    }
+
+    @Override
+    public long verifyCommit(long commitId) throws IOException {
+        try (Directory directory = openCommitDirectory(commitId)) {
+            return CommitFiles.verifyFiles(directory);
+        }
+    }
+
+    @Override
+    public void deleteCommit(long commitId) throws IOException {
+        committedReaders.remove(commitId);
+        // A power loss may undo part of this, but loadCommits discards a commit that lacks a file.
+        Files.deleteIfExists(getCommitPath(commitId).resolve(STATE_FILE_NAME));
+        IOUtils.rm(getCommitPath(commitId));
+    }
+
+    @Override
+    public List<CommitFile> listFiles(long commitId) throws IOException {
+        List<CommitFile> files = new ArrayList<>();
+        try (Directory directory = openCommitDirectory(commitId)) {
+            for (String name : CommitFiles.listFiles(directory)) {
+                files.add(new CommitFile(name, directory.fileLength(name)));
+            }
+        }
+        return files;
+    }
+
+    @Override
+    public byte[] readFile(long commitId, String name, long offset, int length) throws IOException {
+        Path file = resolveFile(commitId, name);
+        ByteBuffer buffer = ByteBuffer.allocate(length);
+        try (FileChannel channel = FileChannel.open(file)) {
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, offset + buffer.position()) < 0) {
+                    throw new EOFException(file + " ends before offset " + (offset + length));
+                }
+            }
+        }
+        return buffer.array();
+    }
+
+    @Override
+    public long beginImport() throws IOException {
+        long id = lastId.incrementAndGet();
+        Files.createDirectory(getCommitPath(id));
+        IOUtils.fsync(path, true);
+        return id;
+    }
+
+    @Override
+    public void importFile(long commitId, String name, long offset, byte[] bytes) throws IOException {
+        Path file = resolveFile(commitId, name);
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            while (buffer.hasRemaining()) {
+                channel.write(buffer, offset + buffer.position());
+            }
+        } catch (IOException e) {
+            throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public Commit finishImport(long commitId, ShardState state) throws IOException {
+        try (Directory directory = openCommitDirectory(commitId)) {
+            CommitFiles.verifyFiles(directory);
+            directory.sync(List.of(directory.listAll()));
+            directory.syncMetaData();
+        }
+        getStateFile(commitId).writeValue(state);
+        return new Commit(commitId, state);
+    }
+
+    @Override
+    public void close() {
+        writers.forEach(LuceneWriter::destroy);
+    }
+
+    /** Returns nothing for an incomplete or corrupt commit. Any other I/O error may be transient, and is thrown. */
+    private Optional<Commit> loadCommit(long id) throws IOException {
+        try {
+            Optional<ShardState> state = getStateFile(id).readValue();
+            if (state.isPresent()) {
+                verifyCommit(id);
+            }
+            return state.map(value -> new Commit(id, value));
+        } catch (CorruptIndexException
+                | IndexFormatTooNewException
+                | IndexFormatTooOldException
+                | EOFException
+                | FileNotFoundException
+                | NoSuchFileException
+                | IllegalArgumentException
+                | StateFile.CorruptFileException e) {
+            LOG.error("Shard {} discards the corrupt commit {}: {}", shard, getCommitPath(id), e.toString());
+            return Optional.empty();
+        }
+    }
+
+    private Path getCommitPath(long commitId) {
+        return path.resolve("commit-" + commitId);
+    }
+
+    private Directory openCommitDirectory(long commitId) throws IOException {
+        if (!Files.isDirectory(getCommitPath(commitId))) {
+            throw new NoSuchFileException(getCommitPath(commitId).toString());
+        }
+        return node.openDirectory(getCommitPath(commitId));
+    }
+
+    private Path resolveFile(long commitId, String name) throws IOException {
+        if (!LUCENE_FILE_NAME.matcher(name).matches() || name.equals(STATE_FILE_NAME)) {
+            throw new NoSuchFileException(name, null, "not the name of a Lucene file");
+        }
+        return getCommitPath(commitId).resolve(name);
+    }
+
+    private StateFile<ShardState> getStateFile(long commitId) {
+        return new StateFile<>(
+                new FileDisk(getCommitPath(commitId)), STATE_FILE_NAME, STATE_FORMAT_VERSION, ShardState.class);
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tidemark.index.lucene;
+
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.index.store.Snapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.MultiBits;
+import org.apache.lucene.index.MultiTerms;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** A Lucene reader and its searcher. */
+public final class LuceneSnapshot implements Snapshot {
+    private static final int RECORD_OVERHEAD_BYTES = 32;
+
+    private final long indexId;
+    private final DirectoryReader reader;
+    private final IndexSearcher searcher;
+    private final @Nullable LuceneWriter writer;
+
+    /** Takes over one reference to {@code reader}, which belongs to {@code writer}, or to a commit if that is null. */
+    LuceneSnapshot(long indexId, DirectoryReader reader, @Nullable LuceneWriter writer) {
+        this.indexId = indexId;
+        this.reader = reader;
+        this.writer = writer;
+        searcher = new IndexSearcher(reader);
+        // Lucene's cache builds a whole-segment bit set under shared locks, which defeats early termination.
+        searcher.setQueryCache(null);
+    }
+
+    public IndexSearcher getSearcher() {
+        return searcher;
+    }
+
+    DirectoryReader getReader() {
+        return reader;
+    }
+
+    LuceneWriter getWriter() {
+        if (writer == null) {
+            throw new IllegalStateException("the snapshot was opened from a commit, not from a writer");
+        }
+        return writer;
+    }
+
+    @Override
+    public boolean tryAcquire() {
+        return reader.tryIncRef();
+    }
+
+    @Override
+    public int getDocumentCount() {
+        return reader.numDocs();
+    }
+
+    @Override
+    public Scan scanRange(HashRange range, int maxBytes) throws IOException {
+        List<DocumentRecord.Put> documents = new ArrayList<>();
+        Terms terms = MultiTerms.getTerms(reader, StoredDocuments.ID_FIELD);
+        TermsEnum ids = terms == null ? TermsEnum.EMPTY : terms.iterator();
+        if (ids.seekCeil(StoredDocuments.encodeHash(range.start())) == TermsEnum.SeekStatus.END) {
+            return new Scan(range, documents);
+        }
+        // Doc values are read forwards, so each segment keeps one accessor, which restarts itself when needed.
+        List<StoredDocuments> segments = reader.leaves().stream()
+                .map(leaf -> new StoredDocuments(leaf.reader()))
+                .toList();
+        Bits liveDocs = MultiBits.getLiveDocs(reader);
+        PostingsEnum postings = null;
+        long byteCount = 0;
+        long previousHash = range.start();
+        for (BytesRef id = ids.term(); id != null; id = ids.next()) {
+            long hash = StoredDocuments.decodeHash(id);
+            if (hash >= range.end()) {
+                break;
+            }
+            if (byteCount >= maxBytes && hash != previousHash) {
+                return new Scan(new HashRange(range.start(), hash), documents);
+            }
+            previousHash = hash;
+            postings = ids.postings(postings, PostingsEnum.NONE);
+            while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+                if (liveDocs == null || liveDocs.get(postings.docID())) {
+                    int segment = ReaderUtil.subIndex(postings.docID(), reader.leaves());
+                    int docId = postings.docID() - reader.leaves().get(segment).docBase;
+                    documents.add(segments.get(segment).readPut(docId, indexId));
+                    byteCount += RECORD_OVERHEAD_BYTES + documents.getLast().source().length;
+                }
+            }
+        }
+        return new Scan(range, documents);
+    }
+
+    @Override
+    public void close() {
+        try {
+            reader.decRef();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tidemark.index.lucene;
+
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.index.runtime.ThreadPriority;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.lucene.index.ConcurrentMergeScheduler;
+import org.apache.lucene.index.IndexCommit;
+import org.apache.lucene.index.IndexDeletionPolicy;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.TieredMergePolicy;
+
+/** The Lucene settings for a writer that is refreshed ten times a second. See journal/shard-apply.md. */
+final class WriterConfigs {
+    /** With the default of 16 MB, every small merge rewrites the same few megabytes again. */
+    private static final double FLOOR_SEGMENT_MEGABYTES = 1;
+
+    private static final long LARGE_MERGE_BYTES = 32 << 20;
+
+    /** Lucene stalls the indexing thread once this many more merges are waiting than may run. */
+    private static final int MAX_WAITING_MERGE_COUNT = 16;
+
+    private WriterConfigs() {}
+
+    static IndexWriterConfig createConfig(Schema schema, Consumer<Throwable> onMergeFailure) {
+        TieredMergePolicy mergePolicy = new TieredMergePolicy().setFloorSegmentMB(FLOOR_SEGMENT_MEGABYTES);
+        mergePolicy.setNoCFSRatio(0);
+        return new IndexWriterConfig(schema.getAnalyzer())
+                .setIndexSort(schema.getIndexSort())
+                .setMergePolicy(mergePolicy)
+                .setMergeScheduler(new BackgroundMergeScheduler(onMergeFailure))
+                .setMaxFullFlushMergeWaitMillis(0)
+                .setUseCompoundFile(false)
+                .setCommitOnClose(false)
+                .setIndexDeletionPolicy(new KeepNoCommitPolicy());
+    }
+
+    /** The writer never commits, so it must not keep the files of the commit that it started from. */
+    private static final class KeepNoCommitPolicy extends IndexDeletionPolicy {
+        @Override
+        public void onInit(List<? extends IndexCommit> commits) {
+            commits.forEach(IndexCommit::delete);
+        }
+
+        @Override
+        public void onCommit(List<? extends IndexCommit> commits) {
+            onInit(commits);
+        }
+    }
+
+    /** Runs large merges at low priority, and reports a failed merge instead of throwing on its thread. */
+    private static final class BackgroundMergeScheduler extends ConcurrentMergeScheduler {
+        private final Consumer<Throwable> onFailure;
+
+        BackgroundMergeScheduler(Consumer<Throwable> onFailure) {
+            this.onFailure = onFailure;
+            int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+            setMaxMergesAndThreads(threadCount + MAX_WAITING_MERGE_COUNT, threadCount);
+        }
+
+        @Override
+        protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
+            if (merge.estimatedMergeBytes >= LARGE_MERGE_BYTES) {
+                ThreadPriority.lowerCurrentThread();
+            }
+            super.doMerge(source, merge);
+        }
+
+        @Override
+        protected void handleMergeException(Throwable failure) {
+            onFailure.accept(failure);
+        }
+    }
+}

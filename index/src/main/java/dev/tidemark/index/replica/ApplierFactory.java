@@ -1,0 +1,77 @@
+package dev.tidemark.index.replica;
+
+import dev.tidemark.channel.ShardFilter;
+import dev.tidemark.channel.readpoint.RegionLink;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.index.IndexSettings;
+import dev.tidemark.index.apply.ShardApplier;
+import dev.tidemark.index.apply.StreamPosition;
+import dev.tidemark.index.backfill.Backfill;
+import dev.tidemark.index.backfill.ChunkSource;
+import dev.tidemark.index.backfill.LocalChunkSource;
+import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.store.BackfillProgress;
+import dev.tidemark.index.store.ShardWriter;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the start positions of one shard's subscriptions, and starts them. Confined to the event loop. */
+record ApplierFactory(
+        NodeServices services,
+        TaskScope replicaScope,
+        ShardId shard,
+        Generation generation,
+        Supplier<RegionLink.View> viewSupplier) {
+    /** Returns the position at which generation 1 is empty and exact. */
+    StreamPosition getInitialPosition() {
+        return new StreamPosition(
+                generation.beginSeqNo(), null, viewSupplier.get().latestCatalog().history(), 0, null);
+    }
+
+    /** Returns the head of the stream, and what a writer at {@code previous} (null: an empty one) lacks there. */
+    StreamPosition getBackfillPosition(@Nullable StreamPosition previous) {
+        RegionLink.View view = viewSupplier.get();
+        long headSeqNo = view.latestTick().seqNo();
+        BackfillProgress progress;
+        if (previous == null) {
+            progress = BackfillProgress.createForEmptyShard(getRange(), headSeqNo);
+        } else {
+            progress = (previous.backfill() == null ? BackfillProgress.COMPLETE : previous.backfill())
+                    .restartAfterGap(getRange(), previous.seqNo(), headSeqNo);
+        }
+        return new StreamPosition(
+                headSeqNo, view.latestTick(), view.latestCatalog().history(), 0, progress);
+    }
+
+    /** Subscribes {@code writer} after {@code start}. With {@code empty}, it has no documents. */
+    ShardApplier startApplier(ShardWriter writer, StreamPosition start, boolean empty, ShardApplier.Owner owner) {
+        TaskScope scope = replicaScope.createChild();
+        BackfillProgress progress = start.backfill();
+        Backfill backfill = progress == null
+                ? null
+                : new Backfill(
+                        createBackfillEnvironment(), scope, shard, selectSource(progress), writer, progress, empty);
+        ShardApplier.Environment environment = new ShardApplier.Environment(
+                services.channel(), services.executors().live(), services.metrics());
+        return new ShardApplier(
+                environment, scope, new ShardFilter(shard.indexId(), getRange()), writer, start, backfill, owner);
+    }
+
+    private Backfill.Environment createBackfillEnvironment() {
+        long chunkBytes = services.context().settings().get(IndexSettings.BACKFILL_CHUNK_BYTES);
+        return new Backfill.Environment(
+                services.executors().bulk(), Math.clamp(chunkBytes, 1, 16 << 20), services.metrics());
+    }
+
+    private ChunkSource selectSource(BackfillProgress progress) {
+        return generation.source() == Generation.Source.LOCAL && !progress.needsTombstones()
+                ? new LocalChunkSource(services.context(), viewSupplier, services.homeChunks())
+                : services.homeChunks();
+    }
+
+    private HashRange getRange() {
+        return HashRange.ofShard(shard.shardNumber(), generation.layout().shardCount());
+    }
+}

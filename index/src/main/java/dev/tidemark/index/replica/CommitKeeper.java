@@ -1,0 +1,215 @@
+package dev.tidemark.index.replica;
+
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.index.IndexSettings;
+import dev.tidemark.index.apply.HeldTick;
+import dev.tidemark.index.apply.HeldTicks;
+import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.ShardStorage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes, verifies and deletes the commits of one replica. Confined to the event loop.
+ *
+ * <p>A regular commit is made from the snapshot at the published point, never a later one, so the replica always has a
+ * commit from which it can replay to the point (I5). Only a backfill or a peer copy adds a commit past the point, and
+ * the commit at the point then stays until the point has passed the new one.
+ */
+final class CommitKeeper {
+    private static final Duration LEASE_DURATION = Duration.ofSeconds(30);
+    private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
+    private static final Comparator<Commit> AGE_ORDER = Comparator.comparingLong(Commit::getSeqNo)
+            .thenComparing(commit -> commit.state().isExact())
+            .thenComparingLong(Commit::id);
+
+    private final TaskScope scope;
+    private final ShardStorage storage;
+    private final EventLoop loop;
+    private final Executor executor;
+    private final long commitIntervalNanos;
+    private final long scrubIntervalNanos;
+
+    /** Oldest first. */
+    private final List<Commit> commits = new ArrayList<>();
+
+    private final List<Commit> obsoleteCommits = new ArrayList<>();
+    private final Map<Long, Long> leaseExpiryNanos = new HashMap<>();
+    private int runningTaskCount;
+    private boolean writingPoint;
+    private boolean writingProgress;
+    private boolean scrubbing;
+    private long nextPointCommitNanos;
+    private long nextProgressCommitNanos;
+    private long nextScrubNanos;
+
+    CommitKeeper(NodeServices services, TaskScope scope, ShardStorage storage) {
+        this.scope = scope;
+        this.storage = storage;
+        loop = services.context().loop();
+        executor = services.executors().disk();
+        commitIntervalNanos =
+                services.context().settings().get(IndexSettings.COMMIT_INTERVAL).toNanos();
+        scrubIntervalNanos =
+                services.context().settings().get(IndexSettings.SCRUB_INTERVAL).toNanos();
+        nextPointCommitNanos = loop.getNanoTime();
+        nextProgressCommitNanos = loop.getNanoTime() + commitIntervalNanos;
+        nextScrubNanos = loop.getNanoTime() + scrubIntervalNanos;
+    }
+
+    void addCommit(Commit commit) {
+        commits.removeIf(existing -> existing.id() == commit.id());
+        obsoleteCommits.removeIf(existing -> existing.id() == commit.id());
+        commits.add(commit);
+        commits.sort(AGE_ORDER);
+    }
+
+    /** Adds the exact commit that ends a backfill or a copy. No earlier backfill will be resumed. */
+    void addRestoredCommit(Commit commit) {
+        retireCommits(existing -> !existing.state().isExact());
+        addCommit(commit);
+    }
+
+    void retireCommits(Predicate<Commit> isObsolete) {
+        List<Commit> retired = commits.stream().filter(isObsolete).toList();
+        commits.removeAll(retired);
+        obsoleteCommits.addAll(retired);
+    }
+
+    /** Returns the commits, oldest first. */
+    List<Commit> listCommits() {
+        return List.copyOf(commits);
+    }
+
+    Optional<Commit> findExactCommit(long maximumSeqNo) {
+        return commits.reversed().stream()
+                .filter(commit -> commit.state().isExact() && commit.getSeqNo() <= maximumSeqNo)
+                .findFirst();
+    }
+
+    /** Returns the oldest commit at or after {@code startSeqNo}, or that position if there is none. */
+    long findOldestSeqNo(long startSeqNo) {
+        return commits.stream()
+                .mapToLong(Commit::getSeqNo)
+                .filter(seqNo -> seqNo >= startSeqNo)
+                .findFirst()
+                .orElse(startSeqNo);
+    }
+
+    /** Keeps the commit for a peer's next request. Returns false if it has been deleted. */
+    boolean renewLease(long commitId) {
+        Predicate<Commit> matchesId = commit -> commit.id() == commitId;
+        boolean exists =
+                commits.stream().anyMatch(matchesId) || obsoleteCommits.stream().anyMatch(matchesId);
+        if (exists) {
+            leaseExpiryNanos.put(commitId, loop.getNanoTime() + LEASE_DURATION.toNanos());
+        }
+        return exists;
+    }
+
+    /** Runs a task that reads commits. None is deleted meanwhile. */
+    <T> void submitTask(TaskScope.Task<T> task, Consumer<T> onResult) {
+        runningTaskCount++;
+        scope.submitTask(executor, task, result -> {
+            runningTaskCount--;
+            onResult.accept(result);
+        });
+    }
+
+    /** Commits the newest of {@code heldTicks} at or before the point, once per interval or if {@code urgent}. */
+    void maybeCommitPoint(HeldTicks heldTicks, long pointSeqNo, boolean urgent) {
+        if (writingPoint || (!urgent && loop.getNanoTime() - nextPointCommitNanos < 0)) {
+            return;
+        }
+        HeldTick held = heldTicks.findNewest(pointSeqNo).orElse(null);
+        Commit previous = findExactCommit(pointSeqNo).orElse(null);
+        if (held == null || (previous != null && previous.getSeqNo() >= held.getSeqNo())) {
+            return;
+        }
+        writingPoint = true;
+        writeCommit(held.acquireReference(), previous, false, commit -> {
+            writingPoint = false;
+            nextPointCommitNanos = loop.getNanoTime() + commitIntervalNanos;
+            addCommit(commit);
+        });
+    }
+
+    boolean isProgressCommitDue() {
+        return !writingProgress && loop.getNanoTime() - nextProgressCommitNanos >= 0;
+    }
+
+    /** Takes over the snapshot of an unfinished backfill, and commits it unless another is being committed. */
+    void commitProgress(HeldTick held) {
+        if (!isProgressCommitDue()) {
+            scope.releaseResource(executor, held);
+            return;
+        }
+        writingProgress = true;
+        writeCommit(held, null, false, commit -> {
+            writingProgress = false;
+            nextProgressCommitNanos = loop.getNanoTime() + commitIntervalNanos;
+            addCommit(commit);
+        });
+    }
+
+    /** Takes over and commits the first exact snapshot after a backfill. Verifying it also warms the page cache. */
+    void commitBackfillResult(HeldTick held, Runnable onCommitted) {
+        writeCommit(held, null, true, commit -> {
+            addRestoredCommit(commit);
+            onCommitted.run();
+        });
+    }
+
+    /** Verifies the newest commit, if that is due or {@code forced}. Searches alone would not notice a flipped bit. */
+    void maybeScrub(boolean forced) {
+        if (scrubbing || commits.isEmpty() || (!forced && loop.getNanoTime() - nextScrubNanos < 0)) {
+            return;
+        }
+        scrubbing = true;
+        long commitId = findExactCommit(Long.MAX_VALUE).orElse(commits.getLast()).id();
+        submitTask(() -> storage.verifyCommit(commitId), byteCount -> {
+            scrubbing = false;
+            long pacedNanos =
+                    Duration.ofSeconds(byteCount / SCRUB_BYTES_PER_SECOND).toNanos();
+            nextScrubNanos = loop.getNanoTime() + Math.max(scrubIntervalNanos, pacedNanos);
+        });
+    }
+
+    /** Keeps the newest commit, the newest exact one at or before the point, and the exact ones past the point. */
+    void pruneCommits(long pointSeqNo) {
+        long baseSeqNo = findExactCommit(pointSeqNo).map(Commit::getSeqNo).orElse(0L);
+        retireCommits(commit ->
+                commit.state().isExact() ? commit.getSeqNo() < baseSeqNo : !commit.equals(commits.getLast()));
+        leaseExpiryNanos.values().removeIf(expiryNanos -> loop.getNanoTime() - expiryNanos >= 0);
+        for (Commit commit : List.copyOf(obsoleteCommits)) {
+            if (runningTaskCount == 0 && !leaseExpiryNanos.containsKey(commit.id())) {
+                obsoleteCommits.remove(commit);
+                scope.submitAction(executor, () -> storage.deleteCommit(commit.id()), () -> {});
+            }
+        }
+    }
+
+    private void writeCommit(HeldTick held, @Nullable Commit replaceable, boolean verified, Consumer<Commit> onDone) {
+        submitTask(
+                () -> {
+                    try (held) {
+                        Commit commit = storage.writeCommit(held.snapshot(), held.state(), replaceable);
+                        if (verified) {
+                            storage.verifyCommit(commit.id());
+                        }
+                        return commit;
+                    }
+                },
+                onDone);
+    }
+}

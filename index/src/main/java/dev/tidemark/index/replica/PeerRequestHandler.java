@@ -1,0 +1,137 @@
+package dev.tidemark.index.replica;
+
+import dev.tidemark.channel.backfill.BackfillChunk;
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.index.apply.HeldTick;
+import dev.tidemark.index.copy.CommitCopy;
+import dev.tidemark.index.copy.CopyProtocol.CommitDescription;
+import dev.tidemark.index.copy.CopyProtocol.CorruptCopyNotice;
+import dev.tidemark.index.copy.CopyProtocol.DescribeCommitRequest;
+import dev.tidemark.index.copy.CopyProtocol.FileChunk;
+import dev.tidemark.index.copy.CopyProtocol.FileChunkRequest;
+import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.Snapshot;
+import dev.tidemark.transport.Endpoint;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Serves the other replicas of the region: chunks of the active generation, and the files of commits. */
+final class PeerRequestHandler {
+    /** A minimum mark is usually past the newest tick, so a request waits for the next one. */
+    private static final Duration MARK_POLL_INTERVAL = Duration.ofMillis(20);
+
+    private static final int MAX_MARK_POLL_COUNT = 250;
+
+    private final NodeServices services;
+    private final ReplicaManager manager;
+    private final EventLoop loop;
+
+    PeerRequestHandler(NodeServices services, ReplicaManager manager) {
+        this.services = services;
+        this.manager = manager;
+        loop = services.context().loop();
+    }
+
+    void registerHandlers() {
+        Endpoint endpoint = services.context().endpoint();
+        endpoint.onRequest(BackfillRequest.class, loop, (_, request) -> readChunk(request, MAX_MARK_POLL_COUNT));
+        endpoint.onRequest(DescribeCommitRequest.class, loop, (_, request) -> describeCommit(request.shard()));
+        endpoint.onRequest(FileChunkRequest.class, loop, (_, request) -> readFileChunk(request));
+        endpoint.onMessage(
+                CorruptCopyNotice.class, loop, (_, notice) -> manager.findReplica(notice.shard())
+                        .ifPresent(replica -> replica.getKeeper().maybeScrub(true)));
+    }
+
+    private CompletableFuture<BackfillChunk> readChunk(BackfillRequest request, int remainingPollCount) {
+        if (request.sinceSeqNo() != 0 || request.range().getWidth() == 0) {
+            throw ApiException.illegalArgument("an index node serves only non-empty ranges with sinceSeqNo 0");
+        }
+        Generation active = manager.findRegion()
+                .flatMap(region -> region.view().latestCatalog().findIndex(request.indexId()))
+                .map(index -> index.getActiveGeneration(services.context().node().region()))
+                .orElseThrow(() -> ApiException.unavailable("unknown index id [" + request.indexId() + "]"));
+        int shardCount = active.layout().shardCount();
+        int shardNumber = HashRange.findShard(request.range().start(), shardCount);
+        Replica replica = getReplica(new ShardId(request.indexId(), active.number(), shardNumber));
+        HeldTick held = replica.acquireNewestTick(request.minimumMark()).orElse(null);
+        if (held == null) {
+            if (remainingPollCount == 0) {
+                throw ApiException.unavailable(
+                        "shard " + replica.getShard() + " is behind minimumMark " + request.minimumMark());
+            }
+            CompletableFuture<Void> delay = new CompletableFuture<>();
+            loop.schedule(MARK_POLL_INTERVAL, () -> delay.complete(null));
+            return delay.thenCompose(_ -> readChunk(request, remainingPollCount - 1));
+        }
+        long end = Math.min(
+                request.range().end(),
+                HashRange.ofShard(shardNumber, shardCount).end());
+        return readReplica(replica, services.executors().bulk(), () -> {
+            try (held) {
+                Snapshot.Scan scan =
+                        held.snapshot().scanRange(new HashRange(request.range().start(), end), request.maxBytes());
+                byte[] payload = RecordCodec.encodeRecords(scan.documents(), false);
+                return new BackfillChunk(
+                        scan.range(), held.getSeqNo(), held.state().history(), payload);
+            }
+        });
+    }
+
+    private CompletableFuture<CommitDescription> describeCommit(ShardId shard) {
+        Replica replica = getReplica(shard);
+        Commit commit = replica.getKeeper()
+                .findExactCommit(Long.MAX_VALUE)
+                .orElseThrow(() -> ApiException.unavailable("shard " + shard + " has no exact commit yet"));
+        replica.getKeeper().renewLease(commit.id());
+        return readReplica(
+                replica,
+                services.executors().disk(),
+                () -> new CommitDescription(commit, replica.getStorage().listFiles(commit.id())));
+    }
+
+    private CompletableFuture<FileChunk> readFileChunk(FileChunkRequest request) {
+        if (request.offset() < 0 || request.length() < 0 || request.length() > CommitCopy.MAX_CHUNK_BYTES) {
+            throw ApiException.illegalArgument(
+                    "invalid offset " + request.offset() + " or length " + request.length());
+        }
+        Replica replica = getReplica(request.shard());
+        if (!replica.getKeeper().renewLease(request.commitId())) {
+            throw ApiException.unavailable("shard " + request.shard() + " has no commit " + request.commitId());
+        }
+        return readReplica(
+                replica,
+                services.executors().disk(),
+                () -> FileChunk.ofBytes(replica.getStorage()
+                        .readFile(request.commitId(), request.name(), request.offset(), request.length())));
+    }
+
+    private Replica getReplica(ShardId shard) {
+        return manager.findReplica(shard)
+                .orElseThrow(() -> ApiException.unavailable("this node has no open replica of shard " + shard));
+    }
+
+    /** Runs {@code read}. Its failure starts a scrub, which fails the replica if the cause is in its files. */
+    private <T> CompletableFuture<T> readReplica(Replica replica, Executor executor, TaskScope.Task<T> read) {
+        CompletableFuture<T> response = new CompletableFuture<>();
+        executor.execute(() -> {
+            try {
+                response.complete(read.run());
+            } catch (IOException | RuntimeException | InternalError e) {
+                loop.execute(() -> manager.findReplica(replica.getShard())
+                        .ifPresent(current -> current.getKeeper().maybeScrub(true)));
+                response.completeExceptionally(
+                        ApiException.unavailable("cannot read shard " + replica.getShard() + ": " + e));
+            }
+        });
+        return response;
+    }
+}

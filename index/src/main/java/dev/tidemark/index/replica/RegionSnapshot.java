@@ -1,0 +1,159 @@
+package dev.tidemark.index.replica;
+
+import dev.tidemark.channel.readpoint.RegionLink;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.NodeSpec;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Answers one node's questions about placement from one view of its region. Immutable. */
+record RegionSnapshot(NodeSpec node, RegionLink.View view) {
+    long getPointSeqNo() {
+        return view.point().seqNo();
+    }
+
+    long getLatestSeqNo() {
+        return view.latestTick().seqNo();
+    }
+
+    /** Returns whether state with {@code history}, applied through {@code seqNo}, contradicts the region's. */
+    boolean conflictsWith(History history, long seqNo) {
+        return history.conflictsWith(seqNo, view.latestCatalog().history(), getLatestSeqNo());
+    }
+
+    /** Returns the shards that either catalog places on this node. */
+    Set<ShardId> listPlacedShards() {
+        Set<ShardId> shards = new LinkedHashSet<>();
+        for (Catalog catalog : List.of(view.pointCatalog(), view.latestCatalog())) {
+            for (IndexMetadata index : catalog.indexes()) {
+                for (Generation generation : index.generations()) {
+                    for (ShardId shard : index.listShards(generation)) {
+                        if (isPlacedHere(shard) || isPlacedHereAtPoint(shard)) {
+                            shards.add(shard);
+                        }
+                    }
+                }
+            }
+        }
+        return shards;
+    }
+
+    /** Returns the generation of {@code shard}, if the region serves it at the point, or serves or builds it now. */
+    Optional<Generation> findGeneration(ShardId shard) {
+        return findCurrentGeneration(shard).or(() -> findPointGeneration(shard));
+    }
+
+    /** Returns the nodes on which the latest catalog places {@code shard}. Only they restore a lost replica. */
+    List<String> listPlacedNodes(ShardId shard) {
+        return listNodes(findCurrentGeneration(shard), shard);
+    }
+
+    boolean isPlacedHere(ShardId shard) {
+        return listPlacedNodes(shard).contains(node.name());
+    }
+
+    boolean isReadAtPoint(ShardId shard) {
+        return findPointGeneration(shard).isPresent();
+    }
+
+    /** Returns whether a replica that has moved elsewhere must keep serving, because a new holder lacks the point. */
+    boolean awaitsNewHolders(ShardId shard) {
+        Map<String, ReplicaStatus> peers = findPeers(shard);
+        return listPlacedNodes(shard).stream()
+                .map(peers::get)
+                .anyMatch(peer -> peer == null
+                        || peer.state() != ReplicaStatus.State.FOLLOWING
+                        || peer.heldTicks().isEmpty()
+                        || peer.getNewestHeldSeqNo() < getPointSeqNo());
+    }
+
+    /** Returns whether {@code shard} was created after the latest catalog, as it can be while the relays catch up. */
+    boolean isAheadOfCatalog(ShardId shard) {
+        return shard.indexId() > view.latestCatalog().seqNo()
+                || view.latestCatalog()
+                        .findIndex(shard.indexId())
+                        .filter(index -> shard.generation() > findHighestGeneration(index))
+                        .isPresent();
+    }
+
+    /** Returns whether {@code shard} belongs to a rebuild whose index's active generation must catch up first. */
+    boolean awaitsActiveGeneration(ShardId shard) {
+        IndexMetadata index = view.latestCatalog().findIndex(shard.indexId()).orElse(null);
+        if (index == null || index.getActiveGeneration(node.region()).number() == shard.generation()) {
+            return false;
+        }
+        for (ShardId activeShard : index.listShards(index.getActiveGeneration(node.region()))) {
+            List<ReplicaStatus.State> states = new ArrayList<>();
+            findReplicas(activeShard).values().forEach(replica -> states.add(replica.state()));
+            if (states.contains(ReplicaStatus.State.BACKFILLING) && !states.contains(ReplicaStatus.State.FOLLOWING)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isLive(String otherNode) {
+        return view.replicas().containsKey(otherNode);
+    }
+
+    /** Returns the replicas of {@code shard} on the other live nodes, ordered by node name. */
+    Map<String, ReplicaStatus> findPeers(ShardId shard) {
+        Map<String, ReplicaStatus> peers = findReplicas(shard);
+        peers.remove(node.name());
+        return peers;
+    }
+
+    private Map<String, ReplicaStatus> findReplicas(ShardId shard) {
+        Map<String, ReplicaStatus> replicas = new TreeMap<>();
+        view.replicas().forEach((holder, statuses) -> {
+            for (ReplicaStatus status : statuses) {
+                if (status.shard().equals(shard)) {
+                    replicas.put(holder, status);
+                }
+            }
+        });
+        return replicas;
+    }
+
+    private boolean isPlacedHereAtPoint(ShardId shard) {
+        return listNodes(findPointGeneration(shard), shard).contains(node.name());
+    }
+
+    private List<String> listNodes(Optional<Generation> generation, ShardId shard) {
+        return generation
+                .filter(found -> shard.shardNumber() < found.layout().shardCount())
+                .map(found -> found.listReplicaNodes(node.region(), shard.shardNumber()))
+                .orElse(List.of());
+    }
+
+    private Optional<Generation> findCurrentGeneration(ShardId shard) {
+        return view.latestCatalog()
+                .findIndex(shard.indexId())
+                .filter(index -> index.getTargetGeneration().number() == shard.generation()
+                        || index.getActiveGeneration(node.region()).number() == shard.generation())
+                .flatMap(index -> index.findGeneration(shard.generation()));
+    }
+
+    private Optional<Generation> findPointGeneration(ShardId shard) {
+        return view.pointCatalog()
+                .findIndex(shard.indexId())
+                .map(index -> index.getActiveGeneration(node.region()))
+                .filter(generation -> generation.number() == shard.generation());
+    }
+
+    private static int findHighestGeneration(IndexMetadata index) {
+        return Math.max(
+                index.getTargetGeneration().number(),
+                index.rebuild() == null ? 0 : index.rebuild().generation());
+    }
+}

@@ -1,0 +1,243 @@
+package dev.tidemark.index.replica;
+
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.index.apply.HeldTick;
+import dev.tidemark.index.apply.HeldTicks;
+import dev.tidemark.index.apply.StreamPosition;
+import dev.tidemark.index.backfill.Backfill;
+import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.ShardStorage;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica, from opening its storage until it is closed or fails: its snapshots, its commits and its feed. {@link
+ * #acquireTick} is thread-safe; the rest is confined to the event loop.
+ */
+final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    /** A point that is not held is reopened once it has not moved for this long. */
+    private static final Duration POINT_REPLAY_DELAY = Duration.ofMillis(500);
+
+    /** The node that runs the replica. */
+    interface Host {
+        RegionSnapshot getRegion();
+
+        PointHistory getPointHistory();
+
+        void publishStatus(ReplicaStatus status);
+
+        void failReplica(Replica replica, Throwable cause);
+    }
+
+    private final Host host;
+    private final ShardId shard;
+    private final Generation generation;
+    private final Executor diskExecutor;
+    private final TaskScope scope;
+    private final ShardStorage storage;
+    private final HeldTicks heldTicks;
+    private final CommitKeeper keeper;
+    private final ApplierFactory factory;
+    private final ShardFeed feed;
+
+    /** The first exact ticks of the backfills whose commits are being written. No later tick is reported yet. */
+    private final NavigableSet<Long> uncommittedExactSeqNos = new TreeSet<>();
+
+    private @Nullable PointReplay pointReplay;
+    private boolean loaded;
+
+    Replica(NodeServices services, Host host, ShardId shard, Generation generation) {
+        this.host = host;
+        this.shard = shard;
+        this.generation = generation;
+        diskExecutor = services.executors().disk();
+        scope = new TaskScope(services.context().loop(), cause -> host.failReplica(this, cause));
+        storage = services.storage().openShard(shard, generation.layout(), cause -> services.context()
+                .loop()
+                .execute(() -> scope.reportFailure(cause)));
+        heldTicks = new HeldTicks(held -> scope.releaseResource(services.executors().live(), held));
+        keeper = new CommitKeeper(services, scope, storage);
+        factory = new ApplierFactory(
+                services, scope, shard, generation, () -> host.getRegion().view());
+        feed = new ShardFeed(factory, storage, keeper, host::getRegion, this::addSnapshot);
+        scope.submitTask(diskExecutor, storage::loadCommits, this::openCommits);
+    }
+
+    ShardId getShard() {
+        return shard;
+    }
+
+    Layout getLayout() {
+        return generation.layout();
+    }
+
+    ShardStorage getStorage() {
+        return storage;
+    }
+
+    CommitKeeper getKeeper() {
+        return keeper;
+    }
+
+    boolean isBackfilling() {
+        return feed.findBackfill().isPresent();
+    }
+
+    Optional<HeldTick> acquireTick(long seqNo) {
+        return heldTicks.acquireTick(seqNo);
+    }
+
+    Optional<HeldTick> acquireNewestTick(long minimumSeqNo) {
+        return heldTicks
+                .findNewest(Long.MAX_VALUE)
+                .filter(held -> held.getSeqNo() >= minimumSeqNo)
+                .map(HeldTick::acquireReference);
+    }
+
+    /** Acts on a new view of the region, and on the time that has passed. */
+    void update(int backfillWindowSize) {
+        RegionSnapshot region = host.getRegion();
+        if (feed.findPosition()
+                .filter(position -> region.conflictsWith(position.history(), position.seqNo()))
+                .isPresent()) {
+            scope.reportFailure(new IllegalStateException("its history conflicts with the region's"));
+            return;
+        }
+        if (loaded) {
+            long pointSeqNo = region.getPointSeqNo();
+            heldTicks.pruneTicks(host.getPointHistory().getRecentSeqNo(), pointSeqNo);
+            keeper.pruneCommits(pointSeqNo);
+            // A replica that is being restored pins the old point at once: it must serve it even after a restart.
+            keeper.maybeCommitPoint(heldTicks, Math.min(pointSeqNo, getUnreportedSeqNo() - 1), feed.isRestoring());
+            keeper.maybeScrub(false);
+            feed.update(backfillWindowSize);
+            maybeReplayPoint(region);
+        }
+        publishStatus();
+    }
+
+    /** Releases everything in memory, and runs {@code onClosed} once nothing uses the files. */
+    void close(Runnable onClosed) {
+        heldTicks.releaseAll();
+        scope.close(() -> diskExecutor.execute(() -> {
+            storage.close();
+            factory.services().context().loop().execute(onClosed);
+        }));
+        feed.stop();
+        if (pointReplay != null) {
+            pointReplay.stop();
+        }
+    }
+
+    private void openCommits(List<Commit> commits) {
+        commits.forEach(keeper::addCommit);
+        RegionSnapshot region = host.getRegion();
+        if (commits.stream().anyMatch(commit -> region.conflictsWith(commit.state().history(), commit.getSeqNo()))) {
+            LOG.error("Shard {} discards its commits: their history conflicts with the region's", shard);
+            keeper.retireCommits(_ -> true);
+        }
+        loaded = true;
+        feed.start();
+        for (Commit commit : keeper.listCommits()) {
+            if (commit.state().isExact()) {
+                keeper.submitTask(() -> new HeldTick(commit.state(), storage.openSnapshot(commit)), this::addSnapshot);
+            }
+        }
+    }
+
+    private void addSnapshot(HeldTick held) {
+        long seqNo = held.getSeqNo();
+        boolean committed =
+                keeper.findExactCommit(seqNo).map(Commit::getSeqNo).equals(Optional.of(seqNo));
+        if (held.state().exactFromSeqNo() == seqNo && !committed) {
+            uncommittedExactSeqNos.add(seqNo);
+            keeper.commitBackfillResult(held.acquireReference(), () -> {
+                LOG.info("Shard {} has finished its backfill at seqNo {}", shard, seqNo);
+                uncommittedExactSeqNos.remove(seqNo);
+                publishStatus();
+            });
+        }
+        heldTicks.addTick(held);
+        heldTicks.pruneTicks(
+                host.getPointHistory().getRecentSeqNo(), host.getRegion().getPointSeqNo());
+        publishStatus();
+    }
+
+    private void maybeReplayPoint(RegionSnapshot region) {
+        long pointSeqNo = region.getPointSeqNo();
+        if (pointReplay != null && pointReplay.getPointSeqNo() != pointSeqNo) {
+            pointReplay.stop();
+            pointReplay = null;
+        }
+        StreamPosition position = feed.findPosition().orElse(null);
+        if (pointReplay != null
+                || position == null
+                || position.seqNo() <= pointSeqNo
+                || heldTicks.containsTick(pointSeqNo)
+                || !host.getPointHistory().isUnchangedFor(POINT_REPLAY_DELAY)
+                || !region.isReadAtPoint(shard)) {
+            return;
+        }
+        Commit base = keeper.findExactCommit(pointSeqNo).orElse(null);
+        if (base != null ? base.getSeqNo() < pointSeqNo : shard.generation() == 1) {
+            pointReplay = new PointReplay(factory, keeper, storage, heldTicks, base, pointSeqNo);
+        }
+    }
+
+    private long getUnreportedSeqNo() {
+        return uncommittedExactSeqNos.isEmpty() ? Long.MAX_VALUE : uncommittedExactSeqNos.first();
+    }
+
+    private long getReplayFloorSeqNo() {
+        long floorSeqNo = feed.getReplayFloorSeqNo();
+        long pointSeqNo = host.getRegion().getPointSeqNo();
+        // Until the point is committed, a restart needs the log up to it, also if the feed has moved past a gap.
+        return keeper.findExactCommit(pointSeqNo)
+                .map(Commit::getSeqNo)
+                .filter(seqNo -> seqNo < pointSeqNo && heldTicks.containsTick(pointSeqNo))
+                .map(seqNo -> Math.min(seqNo, floorSeqNo))
+                .orElse(floorSeqNo);
+    }
+
+    private void publishStatus() {
+        if (!scope.isOpen()) {
+            return;
+        }
+        Optional<StreamPosition> position = feed.findPosition();
+        List<Tick> ticks = heldTicks.listTicks(getUnreportedSeqNo());
+        long documentsDone = feed.isRestoring()
+                ? feed.getDocumentsDone()
+                : heldTicks
+                        .findNewest(Long.MAX_VALUE)
+                        .map(held -> held.snapshot().getDocumentCount())
+                        .orElse(0);
+        boolean following = !feed.isRestoring() && uncommittedExactSeqNos.isEmpty();
+        host.publishStatus(new ReplicaStatus(
+                shard,
+                following ? ReplicaStatus.State.FOLLOWING : ReplicaStatus.State.BACKFILLING,
+                ticks,
+                position.map(StreamPosition::seqNo).orElse(0L),
+                getReplayFloorSeqNo(),
+                heldTicks
+                        .findNewest(getUnreportedSeqNo() - 1)
+                        .map(held -> held.state().exactFromSeqNo())
+                        .orElse(0L),
+                documentsDone,
+                feed.findBackfill().map(Backfill::estimateDocumentsTotal).orElse(documentsDone),
+                feed.getUnindexedDocumentError()));
+    }
+}

@@ -1,0 +1,239 @@
+package dev.tidemark.index.replica;
+
+import dev.tidemark.channel.readpoint.RegionLink;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.index.IndexSettings;
+import dev.tidemark.index.apply.HeldTick;
+import dev.tidemark.index.runtime.TaskScope;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the replicas that the catalog places on one index node, reopens those that fail, and deletes those that the
+ * region no longer needs. Its public methods are thread-safe; its state is confined to the event loop.
+ */
+public final class ReplicaManager {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
+    private static final Duration UPDATE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration DELETION_DELAY = Duration.ofSeconds(1);
+    private static final Duration MIN_REOPEN_DELAY = Duration.ofMillis(500);
+    private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(16);
+
+    /** A reference to a replica's snapshot at one tick. */
+    public record AcquiredTick(Layout layout, HeldTick held) {}
+
+    /** A shard that has files on this node, or is about to. */
+    private static final class Slot {
+        /** Incomplete while a replica closes or the files are being deleted. */
+        CompletableFuture<Void> released = CompletableFuture.completedFuture(null);
+
+        long neededNanos;
+        long failedNanos;
+        long reopenDelayNanos;
+
+        Slot(long nowNanos) {
+            neededNanos = nowNanos;
+            failedNanos = nowNanos;
+        }
+    }
+
+    private final NodeServices services;
+    private final EventLoop loop;
+    private final TaskScope scope;
+    private final RegionLink link;
+    private final PointHistory pointHistory;
+    private final Replica.Host host = new ReplicaHost();
+    private final int backfillWindowSize;
+    private final Map<ShardId, Slot> slots = new TreeMap<>(Comparator.comparingLong(ShardId::indexId)
+            .thenComparingInt(ShardId::generation)
+            .thenComparingInt(ShardId::shardNumber));
+    private final Map<ShardId, Replica> openReplicas = new ConcurrentHashMap<>();
+    private @Nullable RegionSnapshot region;
+
+    /**
+     * Starts the manager, which opens nothing before its first view.
+     *
+     * @param storedShards the shards that have files in the node's storage
+     * @param linkFactory starts a link that passes each view, on the event loop, to the given listener
+     */
+    public ReplicaManager(
+            NodeServices services,
+            List<ShardId> storedShards,
+            Function<Consumer<RegionLink.View>, RegionLink> linkFactory) {
+        this.services = services;
+        loop = services.context().loop();
+        scope = new TaskScope(loop, cause -> LOG.error("Cannot delete the files of a replica", cause));
+        pointHistory = new PointHistory(loop);
+        backfillWindowSize = services.context().settings().get(IndexSettings.BACKFILL_WINDOW_CHUNKS);
+        storedShards.forEach(shard -> slots.put(shard, new Slot(loop.getNanoTime())));
+        new PeerRequestHandler(services, this).registerHandlers();
+        CompletableFuture<Void> constructed = new CompletableFuture<>();
+        link = linkFactory.apply(view -> {
+            if (constructed.isDone()) {
+                acceptView(view);
+            }
+        });
+        constructed.complete(null);
+        loop.schedulePeriodically(UPDATE_INTERVAL, this::updateReplicas);
+    }
+
+    /** Returns a new reference to the snapshot of {@code shard} at exactly {@code seqNo}, if this node holds it. */
+    public Optional<AcquiredTick> acquireTick(ShardId shard, long seqNo) {
+        Replica replica = openReplicas.get(shard);
+        return replica == null
+                ? Optional.empty()
+                : replica.acquireTick(seqNo).map(held -> new AcquiredTick(replica.getLayout(), held));
+    }
+
+    /** Closes the replica, verifies its commits and restores it. */
+    public void failReplica(ShardId shard, Throwable cause) {
+        findReplica(shard).ifPresent(replica -> loop.execute(() -> host.failReplica(replica, cause)));
+    }
+
+    /** Closes every replica, and keeps its files. */
+    public CompletableFuture<Void> closeReplicas() {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            scope.close(() -> {});
+                            slots.forEach(this::closeReplica);
+                            return CompletableFuture.allOf(slots.values().stream()
+                                    .map(slot -> slot.released)
+                                    .toArray(CompletableFuture<?>[]::new));
+                        },
+                        loop)
+                .thenCompose(Function.identity());
+    }
+
+    public int getReplicaCount() {
+        return openReplicas.size();
+    }
+
+    Optional<Replica> findReplica(ShardId shard) {
+        return Optional.ofNullable(openReplicas.get(shard));
+    }
+
+    Optional<RegionSnapshot> findRegion() {
+        return Optional.ofNullable(region);
+    }
+
+    private void acceptView(RegionLink.View view) {
+        services.context().membership().observeCatalog(view.latestCatalog());
+        region = new RegionSnapshot(services.context().node(), view);
+        updateReplicas();
+    }
+
+    private void updateReplicas() {
+        RegionSnapshot current = region;
+        if (current == null || !scope.isOpen()) {
+            return;
+        }
+        long now = loop.getNanoTime();
+        pointHistory.observePoint(current.getPointSeqNo());
+        Set<ShardId> placedShards = current.listPlacedShards();
+        placedShards.forEach(shard -> slots.computeIfAbsent(shard, _ -> new Slot(now)));
+        long backfillCount =
+                openReplicas.values().stream().filter(Replica::isBackfilling).count();
+        int windowSize = (int) Math.max(1, backfillWindowSize / Math.max(1, backfillCount));
+        for (Map.Entry<ShardId, Slot> entry : List.copyOf(slots.entrySet())) {
+            ShardId shard = entry.getKey();
+            Slot slot = entry.getValue();
+            if (placedShards.contains(shard) || current.awaitsNewHolders(shard)) {
+                slot.neededNanos = now;
+                maybeOpenReplica(shard, slot, current.findGeneration(shard).orElseThrow());
+            } else if (now - slot.neededNanos > DELETION_DELAY.toNanos() && !current.isAheadOfCatalog(shard)) {
+                deleteShard(shard, slot);
+            }
+            findReplica(shard).ifPresent(replica -> replica.update(windowSize));
+        }
+    }
+
+    private void maybeOpenReplica(ShardId shard, Slot slot, Generation generation) {
+        if (!openReplicas.containsKey(shard)
+                && slot.released.isDone()
+                && loop.getNanoTime() - slot.failedNanos >= slot.reopenDelayNanos) {
+            openReplicas.put(shard, new Replica(services, host, shard, generation));
+        }
+    }
+
+    private void closeReplica(ShardId shard, Slot slot) {
+        Replica replica = openReplicas.remove(shard);
+        if (replica != null) {
+            CompletableFuture<Void> released = new CompletableFuture<>();
+            slot.released = released;
+            replica.close(() -> released.complete(null));
+        }
+    }
+
+    private void deleteShard(ShardId shard, Slot slot) {
+        closeReplica(shard, slot);
+        link.removeReplica(shard);
+        if (!slot.released.isDone()) {
+            return;
+        }
+        LOG.info("Deleting shard {}, which the region no longer needs on this node", shard);
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        slot.released = released;
+        TaskScope deletionScope = new TaskScope(loop, cause -> {
+            scope.reportFailure(cause);
+            slot.neededNanos = loop.getNanoTime() + MAX_REOPEN_DELAY.toNanos();
+            released.complete(null);
+        });
+        deletionScope.submitAction(services.executors().disk(), () -> services.storage().deleteShard(shard), () -> {
+            slots.remove(shard);
+            released.complete(null);
+        });
+    }
+
+    private final class ReplicaHost implements Replica.Host {
+        @Override
+        public RegionSnapshot getRegion() {
+            return findRegion().orElseThrow();
+        }
+
+        @Override
+        public PointHistory getPointHistory() {
+            return pointHistory;
+        }
+
+        @Override
+        public void publishStatus(ReplicaStatus status) {
+            link.updateReplica(status);
+        }
+
+        @Override
+        public void failReplica(Replica replica, Throwable cause) {
+            ShardId shard = replica.getShard();
+            Slot slot = slots.get(shard);
+            if (slot == null || !replica.equals(openReplicas.get(shard))) {
+                return;
+            }
+            LOG.error("Shard {} has failed and will be restored: {}", shard, cause.toString(), cause);
+            services.metrics().replicaFailures().increment();
+            long now = loop.getNanoTime();
+            boolean failsRepeatedly = now - slot.failedNanos < 2 * MAX_REOPEN_DELAY.toNanos();
+            slot.reopenDelayNanos = Math.clamp(
+                    failsRepeatedly ? 2 * slot.reopenDelayNanos : 0,
+                    MIN_REOPEN_DELAY.toNanos(),
+                    MAX_REOPEN_DELAY.toNanos());
+            slot.failedNanos = now;
+            closeReplica(shard, slot);
+            link.updateReplica(new ReplicaStatus(shard, ReplicaStatus.State.FAILED, List.of(), 0, 0, 0, 0, 0, null));
+        }
+    }
+}

@@ -1,0 +1,287 @@
+package dev.tidemark.index.replica;
+
+import dev.tidemark.channel.Checkpoint;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.index.apply.HeldTick;
+import dev.tidemark.index.apply.ShardApplier;
+import dev.tidemark.index.apply.StreamPosition;
+import dev.tidemark.index.backfill.Backfill;
+import dev.tidemark.index.copy.CommitCopy;
+import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.ShardStorage;
+import dev.tidemark.index.store.ShardWriter;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one replica's writer fed: by the stream while it can, and otherwise by a backfill or a peer copy. Confined to
+ * the event loop.
+ *
+ * <pre>
+ * Opening   -> Streaming   from a commit, from the beginning of generation 1, or with a new backfill
+ * Streaming -> Waiting     at a gap, or when a backfill yields to a peer (through Opening, while the applier stops)
+ * Waiting   -> Opening     this replica runs the backfill
+ * Waiting   -> Copying     a peer is exact
+ * Copying   -> Opening, or back to Waiting
+ * </pre>
+ */
+final class ShardFeed implements ShardApplier.Owner {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardFeed.class);
+    private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration PEER_REPLAY_TIMEOUT = Duration.ofSeconds(10);
+
+    private sealed interface Phase {}
+
+    private record Opening() implements Phase {}
+
+    private record Streaming(ShardApplier applier) implements Phase {}
+
+    private record Waiting(long sinceNanos) implements Phase {}
+
+    private record Copying(CommitCopy copy) implements Phase {}
+
+    private final ApplierFactory factory;
+    private final RoleContext context;
+    private final TaskScope scope;
+    private final ShardId shard;
+    private final ShardStorage storage;
+    private final CommitKeeper keeper;
+    private final Supplier<RegionSnapshot> regionSupplier;
+    private final Consumer<HeldTick> onSnapshot;
+
+    private Phase phase = new Opening();
+    private @Nullable ShardWriter writer;
+
+    /** Describes the writer, or the commit that is being opened, while no applier runs. */
+    private @Nullable StreamPosition idlePosition;
+
+    /** Set from the moment that replay alone no longer suffices until the writer is exact again. */
+    private boolean restoring;
+
+    /** A backfill subscribes at or after this position, and a copy source must have reached it. */
+    private long resumeSeqNo;
+
+    private long nextCopyNanos;
+
+    ShardFeed(
+            ApplierFactory factory,
+            ShardStorage storage,
+            CommitKeeper keeper,
+            Supplier<RegionSnapshot> regionSupplier,
+            Consumer<HeldTick> onSnapshot) {
+        this.factory = factory;
+        this.context = factory.services().context();
+        this.scope = factory.replicaScope();
+        this.shard = factory.shard();
+        this.storage = storage;
+        this.keeper = keeper;
+        this.regionSupplier = regionSupplier;
+        this.onSnapshot = onSnapshot;
+        nextCopyNanos = context.loop().getNanoTime();
+    }
+
+    /** Continues from the newest commit, if there is one. */
+    void start() {
+        List<Commit> commits = keeper.listCommits();
+        RegionSnapshot region = regionSupplier.get();
+        long beginSeqNo = factory.generation().beginSeqNo();
+        resumeSeqNo = region.getLatestSeqNo();
+        if (!commits.isEmpty()) {
+            resumeSeqNo = Math.max(resumeSeqNo, commits.getLast().getSeqNo());
+            openCommit(commits.getLast());
+        } else if (shard.generation() == 1 && !new RecoveryPlanner(region, shard).isCopyFasterThanReplay(beginSeqNo)) {
+            openWriter(null, factory.getInitialPosition());
+        } else {
+            restoring = true;
+            enterWaiting();
+        }
+    }
+
+    /** Revises the plan for a replica that is not exact. */
+    void update(int backfillWindowSize) {
+        RegionSnapshot region = regionSupplier.get();
+        if (phase instanceof Waiting(long sinceNanos)) {
+            planRestore(region, sinceNanos);
+        } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() instanceof Backfill run) {
+            RecoveryPlanner planner = new RecoveryPlanner(region, shard);
+            if (!region.isPlacedHere(shard)
+                    || !planner.listCopySources(resumeSeqNo).isEmpty()
+                    || !planner.isBackfillRunner(getDocumentsDone())) {
+                LOG.info("Shard {} stops its backfill, which the region does not need from this replica", shard);
+                suspendApplier(applier, 0);
+                return;
+            }
+            run.setWindowSize(region.awaitsActiveGeneration(shard) ? 0 : backfillWindowSize);
+            if (keeper.isProgressCommitDue()) {
+                applier.requestProgressSnapshot();
+            }
+        }
+    }
+
+    boolean isRestoring() {
+        return restoring;
+    }
+
+    Optional<Backfill> findBackfill() {
+        return phase instanceof Streaming(ShardApplier applier)
+                ? Optional.ofNullable(applier.getBackfill())
+                : Optional.empty();
+    }
+
+    Optional<StreamPosition> findPosition() {
+        return Optional.ofNullable(phase instanceof Streaming(ShardApplier applier) ? applier.getPosition() : idlePosition);
+    }
+
+    long getDocumentsDone() {
+        return findPosition()
+                .map(StreamPosition::backfill)
+                .map(progress -> progress.documentsDone())
+                .orElse(0L);
+    }
+
+    @Nullable
+    String getUnindexedDocumentError() {
+        return writer == null ? null : writer.getUnindexedDocumentError();
+    }
+
+    /** Returns the position from which a restart would replay the stream that this feed follows or will follow. */
+    long getReplayFloorSeqNo() {
+        long headSeqNo = regionSupplier.get().getLatestSeqNo();
+        return switch (phase) {
+            case Waiting _ -> headSeqNo;
+            case Copying(CommitCopy copy) -> copy.findReplaySeqNo().orElse(headSeqNo);
+            case Opening _, Streaming _ ->
+                findPosition()
+                        .map(position -> keeper.findOldestSeqNo(Math.max(
+                                factory.generation().beginSeqNo(),
+                                position.backfill() == null
+                                        ? position.exactFromSeqNo()
+                                        : position.backfill().liveFromSeqNo())))
+                        .orElse(0L);
+        };
+    }
+
+    /** Ends the subscription. The replica's scope is closed, and closing the storage closes the writer. */
+    void stop() {
+        if (phase instanceof Streaming(ShardApplier applier)) {
+            applier.stop(_ -> {});
+        }
+    }
+
+    @Override
+    public long getPointSeqNo() {
+        return regionSupplier.get().getPointSeqNo();
+    }
+
+    @Override
+    public void onSnapshot(HeldTick held) {
+        if (held.state().isExact()) {
+            restoring = false;
+            onSnapshot.accept(held);
+        } else {
+            keeper.commitProgress(held);
+        }
+    }
+
+    @Override
+    public void onGap(Checkpoint checkpoint) {
+        if (phase instanceof Streaming(ShardApplier applier)) {
+            LOG.info(
+                    "Shard {} has a gap from seqNo {} to {}",
+                    shard,
+                    applier.getPosition().seqNo(),
+                    checkpoint.tick().seqNo());
+            suspendApplier(applier, checkpoint.tick().seqNo());
+        }
+    }
+
+    private void suspendApplier(ShardApplier applier, long gapEndSeqNo) {
+        restoring = true;
+        // A subscription that began before a record in the writer could end exact at a tick before that record.
+        resumeSeqNo = Math.max(resumeSeqNo, Math.max(gapEndSeqNo, applier.getDispatchedSeqNo()));
+        idlePosition = applier.getPosition();
+        phase = new Opening();
+        applier.stop(_ -> enterWaiting());
+    }
+
+    private void enterWaiting() {
+        phase = new Waiting(context.loop().getNanoTime());
+    }
+
+    private void planRestore(RegionSnapshot region, long waitingSinceNanos) {
+        if (!region.isPlacedHere(shard)) {
+            return;
+        }
+        long now = context.loop().getNanoTime();
+        RecoveryPlanner planner = new RecoveryPlanner(region, shard);
+        List<String> sources = planner.listCopySources(resumeSeqNo);
+        if (!sources.isEmpty()) {
+            if (now - nextCopyNanos >= 0) {
+                startCopy(sources.get(context.random().nextInt(sources.size())));
+            }
+            return;
+        }
+        boolean awaitsPeerReplay = planner.hasFollowingPeer() && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos();
+        if (!awaitsPeerReplay
+                && region.getLatestSeqNo() >= resumeSeqNo
+                && planner.isBackfillRunner(getDocumentsDone())) {
+            startBackfill();
+        }
+    }
+
+    private void startBackfill() {
+        StreamPosition start = factory.getBackfillPosition(idlePosition);
+        LOG.info("Shard {} starts a backfill: {}", shard, start.backfill());
+        if (writer == null) {
+            openWriter(null, start);
+        } else {
+            phase = new Streaming(factory.startApplier(writer, start, false, this));
+        }
+    }
+
+    private void startCopy(String peerNode) {
+        NodeServices services = factory.services();
+        CommitCopy.Environment environment = new CommitCopy.Environment(
+                context.endpoint(), services.executors().disk(), services.metrics());
+        phase = new Copying(new CommitCopy(environment, scope, shard, storage, peerNode, copied -> {
+            nextCopyNanos = context.loop().getNanoTime() + COPY_RETRY_DELAY.toNanos();
+            copied.ifPresentOrElse(this::openCopiedCommit, this::enterWaiting);
+        }));
+    }
+
+    private void openCopiedCommit(Commit commit) {
+        keeper.addRestoredCommit(commit);
+        if (writer != null) {
+            scope.releaseResource(factory.services().executors().disk(), writer);
+            writer = null;
+        }
+        phase = new Opening();
+        idlePosition = StreamPosition.ofState(commit.state());
+        keeper.submitTask(() -> new HeldTick(commit.state(), storage.openSnapshot(commit)), held -> {
+            openCommit(commit);
+            onSnapshot.accept(held);
+        });
+    }
+
+    private void openCommit(Commit commit) {
+        restoring = !commit.state().isExact();
+        openWriter(commit, StreamPosition.ofState(commit.state()));
+    }
+
+    private void openWriter(@Nullable Commit base, StreamPosition start) {
+        phase = new Opening();
+        idlePosition = start;
+        keeper.submitTask(() -> storage.openWriter(base), opened -> {
+            writer = opened;
+            phase = new Streaming(factory.startApplier(opened, start, base == null, this));
+        });
+    }
+}

@@ -1,0 +1,12 @@
+package dev.tidemark.index.runtime;
+
+import java.util.concurrent.Executor;
+
+/**
+ * The executors for blocking work. A simulation passes its event loop for each.
+ *
+ * @param live applies the live stream and opens readers; at most one task per subscription
+ * @param bulk indexes and scans backfill chunks, with the CPU time that the others leave over (I7)
+ * @param disk opens, commits, verifies, copies and deletes files
+ */
+public record IndexExecutors(Executor live, Executor bulk, Executor disk) {}

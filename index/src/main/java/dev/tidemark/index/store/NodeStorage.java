@@ -1,0 +1,23 @@
+package dev.tidemark.index.store;
+
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The storage of all replicas of one index node. Thread-safe. */
+public interface NodeStorage {
+    /** Returns the shards that have files on this node. Blocks. */
+    List<ShardId> listShards() throws IOException;
+
+    /**
+     * Returns the storage of {@code shard}, without blocking. At most one is open for a shard at a time.
+     *
+     * @param onFailure receives the failures of background work, on any thread
+     */
+    ShardStorage openShard(ShardId shard, Layout layout, Consumer<Throwable> onFailure);
+
+    /** Deletes all files of {@code shard}, whose storage is closed. Blocks. */
+    void deleteShard(ShardId shard) throws IOException;
+}

@@ -1,0 +1,51 @@
+package dev.tidemark.index.store;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable storage of one replica: a set of independent commits. Calls block and are thread-safe. An exception for
+ * a corrupt or unreadable file names the file.
+ */
+public interface ShardStorage extends AutoCloseable {
+    /** One file of a commit. */
+    record CommitFile(String name, long length) {}
+
+    /** Returns the commits whose checksums match, and deletes everything else. Precedes every other call. */
+    List<Commit> loadCommits() throws IOException;
+
+    /** Opens a writer with the documents of {@code base}, or with none. It never modifies {@code base}. */
+    ShardWriter openWriter(@Nullable Commit base) throws IOException;
+
+    Snapshot openSnapshot(Commit commit) throws IOException;
+
+    /**
+     * Makes a snapshot of one of this storage's writers durable, without blocking that writer.
+     *
+     * @param replaceable a commit that is obsolete once the new one exists. If it has the same documents, only its
+     *     state is replaced and the result has its id.
+     */
+    Commit writeCommit(Snapshot snapshot, ShardState state, @Nullable Commit replaceable) throws IOException;
+
+    /** Reads every file of the commit, checks its checksum, and returns the bytes read. */
+    long verifyCommit(long commitId) throws IOException;
+
+    void deleteCommit(long commitId) throws IOException;
+
+    List<CommitFile> listFiles(long commitId) throws IOException;
+
+    byte[] readFile(long commitId, String name, long offset, int length) throws IOException;
+
+    /** Returns the id of a new, incomplete commit that {@link #importFile} fills. */
+    long beginImport() throws IOException;
+
+    void importFile(long commitId, String name, long offset, byte[] bytes) throws IOException;
+
+    /** Verifies the imported files and makes them a commit. */
+    Commit finishImport(long commitId, ShardState state) throws IOException;
+
+    /** Stops all background work on the files. Open snapshots stay readable. */
+    @Override
+    void close();
+}
