@@ -67,6 +67,11 @@ public final class LuceneNodeStorage implements NodeStorage {
     }
 
     @Override
+    public String describeShard(ShardId shard) {
+        return path.resolve(shard.toString()).toString();
+    }
+
+    @Override
     public void deleteShard(ShardId shard) throws IOException {
         IOUtils.rm(path.resolve(shard.toString()));
     }

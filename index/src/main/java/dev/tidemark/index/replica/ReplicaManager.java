@@ -223,7 +223,8 @@ public final class ReplicaManager {
             if (slot == null || !replica.equals(openReplicas.get(shard))) {
                 return;
             }
-            LOG.error("Shard {} has failed and will be restored: {}", shard, cause.toString(), cause);
+            String location = services.storage().describeShard(shard);
+            LOG.error("The replica in {} has failed and will be restored: {}", location, cause.toString(), cause);
             services.metrics().replicaFailures().increment();
             long now = loop.getNanoTime();
             boolean failsRepeatedly = now - slot.failedNanos < 2 * MAX_REOPEN_DELAY.toNanos();

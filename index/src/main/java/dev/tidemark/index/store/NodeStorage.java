@@ -18,6 +18,9 @@ public interface NodeStorage {
      */
     ShardStorage openShard(ShardId shard, Layout layout, Consumer<Throwable> onFailure);
 
+    /** Returns the location of the files of {@code shard}, for error messages. */
+    String describeShard(ShardId shard);
+
     /** Deletes all files of {@code shard}, whose storage is closed. Blocks. */
     void deleteShard(ShardId shard) throws IOException;
 }

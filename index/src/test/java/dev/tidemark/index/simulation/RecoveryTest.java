@@ -1,0 +1,202 @@
+package dev.tidemark.index.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.Tick;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each way of restoring a replica uses the cheapest source, and keeps the read point available. */
+class RecoveryTest {
+    private static final List<List<String>> PLACEMENT = List.of(List.of("a", "b"));
+    private static final ShardId SHARD = new ShardId(ModelHome.INDEX_ID, 1, 0);
+
+    @TempDir
+    Path root;
+
+    private SimulatedRegion region;
+
+    @BeforeEach
+    void startRegion() throws IOException {
+        region = new SimulatedRegion(7, root, PLACEMENT);
+        for (String node : SimulatedRegion.NODES) {
+            region.startNode(node, region.createDisk());
+        }
+        region.simulation.runFor(Duration.ofSeconds(4));
+    }
+
+    @AfterEach
+    void stopRegion() {
+        region.close();
+    }
+
+    @Test
+    void wipedNodeCopiesFromItsPeer() throws IOException {
+        region.crashNode("a");
+        region.startNode("a", region.createDisk());
+        region.awaitConvergence();
+        assertThat(region.homeRequests).isEmpty();
+        assertThat(region.processes.get("a").metrics().copiedBytes().count()).isPositive();
+    }
+
+    @Test
+    void shardWithoutAnyReplicaIsRestoredFromHome() throws IOException {
+        region.crashNode("a");
+        region.crashNode("b");
+        region.startNode("a", region.createDisk());
+        region.startNode("b", region.createDisk());
+        region.awaitConvergence();
+        assertThat(region.homeRequests).isNotEmpty();
+    }
+
+    @Test
+    void powerLossOfTheRegionReopensAPointThatIsFarBehindTheStream() throws IOException {
+        region.simulation.runFor(Duration.ofMillis(700));
+        region.relay.pointFrozen = true;
+        region.simulation.runFor(Duration.ofSeconds(5));
+        region.relay.connected = false;
+        restartReplicas();
+        region.awaitCondition("both hold the point", () -> region.relay.countHolders(SHARD, region.relay.point) == 2);
+    }
+
+    @Test
+    void pointThatTheReplicasHavePassedIsReopenedByReplay() {
+        region.relay.pointFrozen = true;
+        region.simulation.runFor(Duration.ofSeconds(5));
+        Tick releasedTick = region.home.ticks.tailMap(region.relay.point.seqNo(), false).values().stream()
+                .filter(tick -> region.relay.countHolders(SHARD, tick) == 0)
+                .findFirst()
+                .orElseThrow();
+        region.relay.point = releasedTick;
+        region.awaitCondition("both hold the point", () -> region.relay.countHolders(SHARD, releasedTick) == 2);
+    }
+
+    @Test
+    void catchUpServesTheOldPointAcrossARestartAndCopiesOnlyChanges() throws IOException {
+        region.relay.connected = false;
+        region.simulation.runFor(Duration.ofSeconds(3));
+        Tick oldPoint = region.relay.point;
+        region.relay.pointFrozen = true;
+        region.relay.reconnectPastRetention();
+        region.awaitCondition("the catch-up has begun", () -> !region.homeRequests.isEmpty());
+        restartReplicas();
+        region.awaitCondition("both hold the old point", () -> region.relay.countHolders(SHARD, oldPoint) == 2);
+        region.awaitCondition("both have caught up", () -> region.listStatuses().stream()
+                .allMatch(status -> status.exactFromSeqNo() > oldPoint.seqNo()));
+        restartReplicas();
+        region.awaitCondition("both still hold it", () -> region.relay.countHolders(SHARD, oldPoint) == 2);
+        region.relay.pointFrozen = false;
+        region.awaitConvergence();
+        assertThat(region.homeRequests).allMatch(request -> request.sinceSeqNo() >= oldPoint.seqNo());
+    }
+
+    @Test
+    void localRebuildSendsNoRequestHomeAndDeletesTheOldGeneration() {
+        region.home.beginRebuild(Generation.Source.LOCAL, region.createPlacement(3), "keyword");
+        region.awaitCondition("cutover", () -> region.home.getIndex().generations().size() == 1);
+        region.awaitConvergence();
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
+    void rebuildFromHomeRunsOnOneReplicaAndResumesAfterACrash() throws IOException {
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
+        region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 120);
+        assertThat(region.processes.get("b").metrics().backfilledDocuments().count())
+                .isZero();
+        region.writing = false;
+        region.home.appendTickIfNeeded();
+        region.simulation.runFor(Duration.ofMillis(50));
+        region.relay.connected = false;
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.crashNode("b");
+        region.startNode("a", region.crashNode("a"));
+        region.homeRequests.clear();
+        region.relay.connected = true;
+        region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+        assertThat(region.homeRequests).isNotEmpty().map(BackfillRequest::range).allMatch(range -> range.start() > 0);
+    }
+
+    @Test
+    void peerTakesOverTheBackfillOfADeadReplica() throws IOException {
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
+        region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 0);
+        region.crashNode("a");
+        region.awaitCondition("takeover", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+    }
+
+    @Test
+    void documentThatTheMappingRejectsIsStoredAndNamed() {
+        region.cutsOver = false;
+        region.home.beginRebuild(Generation.Source.LOCAL, PLACEMENT, "long");
+        region.awaitCondition("completion", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+        assertThat(getTargetStatus("b").unindexedDocumentError()).containsPattern("document \\[id\\d+\\]");
+    }
+
+    @Test
+    void flippedByteIsFoundAndHealedFromThePeer() throws IOException {
+        region.writing = false;
+        region.simulation.runFor(Duration.ofSeconds(3));
+        SimulatedRegion.Process process = region.processes.get("a");
+        for (Path file : process.storage().listCommitFiles()) {
+            if (file.toString().endsWith(".dvd")) {
+                try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                    channel.write(ByteBuffer.wrap(new byte[] {0x55, 0x56}), channel.size() / 2);
+                }
+            }
+        }
+        region.awaitCondition("failure", () -> process.metrics().replicaFailures().count() > 0);
+        region.awaitConvergence();
+        assertThat(process.metrics().copiedBytes().count()).isPositive();
+    }
+
+    @Test
+    void diskOfAnotherHistoryIsNeverServed() throws IOException {
+        Path foreignDisk = region.crashNode("a");
+        region.close();
+        region = new SimulatedRegion(8, root.resolve("other"), PLACEMENT);
+        region.startNode("b", region.createDisk());
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.startNode("a", foreignDisk);
+        region.simulation.runFor(Duration.ofSeconds(5));
+        region.awaitConvergence();
+    }
+
+    @Test
+    void replayFloorOfAnIdleShardAdvances() {
+        region.writing = false;
+        region.simulation.runFor(Duration.ofSeconds(2));
+        region.home.moveReplicas(PLACEMENT);
+        region.awaitCondition("floor at the head", () -> region.listStatuses().stream()
+                .allMatch(status -> status.replayFloorSeqNo() == region.home.getSeqNo()));
+    }
+
+    private void restartReplicas() throws IOException {
+        Path firstDisk = region.crashNode("a");
+        Path secondDisk = region.crashNode("b");
+        region.startNode("a", firstDisk);
+        region.startNode("b", secondDisk);
+    }
+
+    private ReplicaStatus getTargetStatus(String node) {
+        ShardId target = new ShardId(ModelHome.INDEX_ID, 2, 0);
+        return region.relay
+                .statusesByNode
+                .get(node)
+                .getOrDefault(
+                        target, new ReplicaStatus(target, ReplicaStatus.State.FAILED, List.of(), 0, 0, 0, 0, 0, null));
+    }
+}
