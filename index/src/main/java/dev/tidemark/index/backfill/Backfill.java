@@ -148,7 +148,8 @@ public final class Backfill {
                 if (!pending.range().contains(start)) {
                     break;
                 }
-                long width = Math.min(sizer.estimateChunkWidth(), pending.range().end() - start);
+                long width =
+                        Math.min(sizer.estimateChunkWidth(), pending.range().end() - start);
                 Slice slice = new Slice(new HashRange(start, start + width), pending.sinceSeqNo());
                 slices.add(slice);
                 requestChunk(slice);

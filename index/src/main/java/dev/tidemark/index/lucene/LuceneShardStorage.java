@@ -127,7 +127,8 @@ final class LuceneShardStorage implements ShardStorage {
     public Commit writeCommit(Snapshot snapshot, ShardState state, @Nullable Commit replaceable) throws IOException {
         long startNanos = System.nanoTime();
         LuceneSnapshot source = (LuceneSnapshot) snapshot;
-        IndexReader.CacheKey readerKey = source.getReader().getReaderCacheHelper().getKey();
+        IndexReader.CacheKey readerKey =
+                source.getReader().getReaderCacheHelper().getKey();
         long id;
         if (replaceable != null && readerKey.equals(committedReaders.get(replaceable.id()))) {
             id = replaceable.id();

@@ -27,7 +27,11 @@ record ApplierFactory(
     /** Returns the position at which generation 1 is empty and exact. */
     StreamPosition getInitialPosition() {
         return new StreamPosition(
-                generation.beginSeqNo(), null, viewSupplier.get().latestCatalog().history(), 0, null);
+                generation.beginSeqNo(),
+                null,
+                viewSupplier.get().latestCatalog().history(),
+                0,
+                null);
     }
 
     /** Returns the head of the stream, and what a writer at {@code previous} (null: an empty one) lacks there. */

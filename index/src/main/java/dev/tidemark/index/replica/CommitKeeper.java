@@ -176,7 +176,8 @@ final class CommitKeeper {
             return;
         }
         scrubbing = true;
-        long commitId = findExactCommit(Long.MAX_VALUE).orElse(commits.getLast()).id();
+        long commitId =
+                findExactCommit(Long.MAX_VALUE).orElse(commits.getLast()).id();
         submitTask(() -> storage.verifyCommit(commitId), byteCount -> {
             scrubbing = false;
             long pacedNanos =
@@ -188,8 +189,8 @@ final class CommitKeeper {
     /** Keeps the newest commit, the newest exact one at or before the point, and the exact ones past the point. */
     void pruneCommits(long pointSeqNo) {
         long baseSeqNo = findExactCommit(pointSeqNo).map(Commit::getSeqNo).orElse(0L);
-        retireCommits(commit ->
-                commit.state().isExact() ? commit.getSeqNo() < baseSeqNo : !commit.equals(commits.getLast()));
+        retireCommits(
+                commit -> commit.state().isExact() ? commit.getSeqNo() < baseSeqNo : !commit.equals(commits.getLast()));
         leaseExpiryNanos.values().removeIf(expiryNanos -> loop.getNanoTime() - expiryNanos >= 0);
         for (Commit commit : List.copyOf(obsoleteCommits)) {
             if (runningTaskCount == 0 && !leaseExpiryNanos.containsKey(commit.id())) {

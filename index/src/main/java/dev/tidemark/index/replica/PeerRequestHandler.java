@@ -47,7 +47,9 @@ final class PeerRequestHandler {
         endpoint.onRequest(DescribeCommitRequest.class, loop, (_, request) -> describeCommit(request.shard()));
         endpoint.onRequest(FileChunkRequest.class, loop, (_, request) -> readFileChunk(request));
         endpoint.onMessage(
-                CorruptCopyNotice.class, loop, (_, notice) -> manager.findReplica(notice.shard())
+                CorruptCopyNotice.class,
+                loop,
+                (_, notice) -> manager.findReplica(notice.shard())
                         .ifPresent(replica -> replica.getKeeper().maybeScrub(true)));
     }
 
@@ -57,7 +59,8 @@ final class PeerRequestHandler {
         }
         Generation active = manager.findRegion()
                 .flatMap(region -> region.view().latestCatalog().findIndex(request.indexId()))
-                .map(index -> index.getActiveGeneration(services.context().node().region()))
+                .map(index ->
+                        index.getActiveGeneration(services.context().node().region()))
                 .orElseThrow(() -> ApiException.unavailable("unknown index id [" + request.indexId() + "]"));
         int shardCount = active.layout().shardCount();
         int shardNumber = HashRange.findShard(request.range().start(), shardCount);
@@ -100,8 +103,7 @@ final class PeerRequestHandler {
 
     private CompletableFuture<FileChunk> readFileChunk(FileChunkRequest request) {
         if (request.offset() < 0 || request.length() < 0 || request.length() > CommitCopy.MAX_CHUNK_BYTES) {
-            throw ApiException.illegalArgument(
-                    "invalid offset " + request.offset() + " or length " + request.length());
+            throw ApiException.illegalArgument("invalid offset " + request.offset() + " or length " + request.length());
         }
         Replica replica = getReplica(request.shard());
         if (!replica.getKeeper().renewLease(request.commitId())) {

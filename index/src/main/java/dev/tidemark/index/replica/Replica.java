@@ -66,10 +66,13 @@ final class Replica {
         this.generation = generation;
         diskExecutor = services.executors().disk();
         scope = new TaskScope(services.context().loop(), cause -> host.failReplica(this, cause));
-        storage = services.storage().openShard(shard, generation.layout(), cause -> services.context()
-                .loop()
-                .execute(() -> scope.reportFailure(cause)));
-        heldTicks = new HeldTicks(held -> scope.releaseResource(services.executors().live(), held));
+        storage = services.storage()
+                .openShard(
+                        shard,
+                        generation.layout(),
+                        cause -> services.context().loop().execute(() -> scope.reportFailure(cause)));
+        heldTicks =
+                new HeldTicks(held -> scope.releaseResource(services.executors().live(), held));
         keeper = new CommitKeeper(services, scope, storage);
         factory = new ApplierFactory(
                 services, scope, shard, generation, () -> host.getRegion().view());
@@ -146,7 +149,8 @@ final class Replica {
     private void openCommits(List<Commit> commits) {
         commits.forEach(keeper::addCommit);
         RegionSnapshot region = host.getRegion();
-        if (commits.stream().anyMatch(commit -> region.conflictsWith(commit.state().history(), commit.getSeqNo()))) {
+        if (commits.stream()
+                .anyMatch(commit -> region.conflictsWith(commit.state().history(), commit.getSeqNo()))) {
             LOG.error("Shard {} discards its commits: their history conflicts with the region's", shard);
             keeper.retireCommits(_ -> true);
         }
@@ -161,8 +165,7 @@ final class Replica {
 
     private void addSnapshot(HeldTick held) {
         long seqNo = held.getSeqNo();
-        boolean committed =
-                keeper.findExactCommit(seqNo).map(Commit::getSeqNo).equals(Optional.of(seqNo));
+        boolean committed = keeper.findExactCommit(seqNo).map(Commit::getSeqNo).equals(Optional.of(seqNo));
         if (held.state().exactFromSeqNo() == seqNo && !committed) {
             uncommittedExactSeqNos.add(seqNo);
             keeper.commitBackfillResult(held.acquireReference(), () -> {
@@ -219,12 +222,12 @@ final class Replica {
         }
         Optional<StreamPosition> position = feed.findPosition();
         List<Tick> ticks = heldTicks.listTicks(getUnreportedSeqNo());
+        Optional<HeldTick> newest = heldTicks.findNewest(Long.MAX_VALUE);
         long documentsDone = feed.isRestoring()
                 ? feed.getDocumentsDone()
-                : heldTicks
-                        .findNewest(Long.MAX_VALUE)
-                        .map(held -> held.snapshot().getDocumentCount())
-                        .orElse(0);
+                : newest.map(held -> held.snapshot().getDocumentCount()).orElse(0);
+        String unindexedDocumentError =
+                newest.map(held -> held.state().unindexedDocumentError()).orElse(feed.getUnindexedDocumentError());
         boolean following = !feed.isRestoring() && uncommittedExactSeqNos.isEmpty();
         host.publishStatus(new ReplicaStatus(
                 shard,
@@ -238,6 +241,6 @@ final class Replica {
                         .orElse(0L),
                 documentsDone,
                 feed.findBackfill().map(Backfill::estimateDocumentsTotal).orElse(documentsDone),
-                feed.getUnindexedDocumentError()));
+                unindexedDocumentError));
     }
 }

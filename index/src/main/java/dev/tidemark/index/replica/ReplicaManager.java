@@ -194,10 +194,11 @@ public final class ReplicaManager {
             slot.neededNanos = loop.getNanoTime() + MAX_REOPEN_DELAY.toNanos();
             released.complete(null);
         });
-        deletionScope.submitAction(services.executors().disk(), () -> services.storage().deleteShard(shard), () -> {
-            slots.remove(shard);
-            released.complete(null);
-        });
+        deletionScope.submitAction(
+                services.executors().disk(), () -> services.storage().deleteShard(shard), () -> {
+                    slots.remove(shard);
+                    released.complete(null);
+                });
     }
 
     private final class ReplicaHost implements Replica.Host {

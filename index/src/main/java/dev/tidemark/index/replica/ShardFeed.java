@@ -110,7 +110,7 @@ final class ShardFeed implements ShardApplier.Owner {
         RegionSnapshot region = regionSupplier.get();
         if (phase instanceof Waiting(long sinceNanos)) {
             planRestore(region, sinceNanos);
-        } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() instanceof Backfill run) {
+        } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
             RecoveryPlanner planner = new RecoveryPlanner(region, shard);
             if (!region.isPlacedHere(shard)
                     || !planner.listCopySources(resumeSeqNo).isEmpty()
@@ -119,7 +119,7 @@ final class ShardFeed implements ShardApplier.Owner {
                 suspendApplier(applier, 0);
                 return;
             }
-            run.setWindowSize(region.awaitsActiveGeneration(shard) ? 0 : backfillWindowSize);
+            applier.getBackfill().setWindowSize(region.awaitsActiveGeneration(shard) ? 0 : backfillWindowSize);
             if (keeper.isProgressCommitDue()) {
                 applier.requestProgressSnapshot();
             }
@@ -137,7 +137,8 @@ final class ShardFeed implements ShardApplier.Owner {
     }
 
     Optional<StreamPosition> findPosition() {
-        return Optional.ofNullable(phase instanceof Streaming(ShardApplier applier) ? applier.getPosition() : idlePosition);
+        return Optional.ofNullable(
+                phase instanceof Streaming(ShardApplier applier) ? applier.getPosition() : idlePosition);
     }
 
     long getDocumentsDone() {
@@ -229,7 +230,8 @@ final class ShardFeed implements ShardApplier.Owner {
             }
             return;
         }
-        boolean awaitsPeerReplay = planner.hasFollowingPeer() && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos();
+        boolean awaitsPeerReplay =
+                planner.hasFollowingPeer() && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos();
         if (!awaitsPeerReplay
                 && region.getLatestSeqNo() >= resumeSeqNo
                 && planner.isBackfillRunner(getDocumentsDone())) {

@@ -54,7 +54,8 @@ final class ModelRelay {
 
     void advance() {
         headSeqNo = connected ? home.getSeqNo() : headSeqNo;
-        for (Tick tick : home.ticks.subMap(point.seqNo(), false, headSeqNo, true).values()) {
+        for (Tick tick :
+                home.ticks.subMap(point.seqNo(), false, headSeqNo, true).values()) {
             IndexMetadata index = getCatalog(tick).indexes().getFirst();
             if (!pointFrozen
                     && index.listShards(index.getActiveGeneration(ModelHome.REGION)).stream()

@@ -94,8 +94,9 @@ class RecoveryTest {
         region.awaitCondition("the catch-up has begun", () -> !region.homeRequests.isEmpty());
         restartReplicas();
         region.awaitCondition("both hold the old point", () -> region.relay.countHolders(SHARD, oldPoint) == 2);
-        region.awaitCondition("both have caught up", () -> region.listStatuses().stream()
-                .allMatch(status -> status.exactFromSeqNo() > oldPoint.seqNo()));
+        region.awaitCondition(
+                "both have caught up",
+                () -> region.listStatuses().stream().allMatch(status -> status.exactFromSeqNo() > oldPoint.seqNo()));
         restartReplicas();
         region.awaitCondition("both still hold it", () -> region.relay.countHolders(SHARD, oldPoint) == 2);
         region.relay.pointFrozen = false;
@@ -106,7 +107,8 @@ class RecoveryTest {
     @Test
     void localRebuildSendsNoRequestHomeAndDeletesTheOldGeneration() {
         region.home.beginRebuild(Generation.Source.LOCAL, region.createPlacement(3), "keyword");
-        region.awaitCondition("cutover", () -> region.home.getIndex().generations().size() == 1);
+        region.awaitCondition(
+                "cutover", () -> region.home.getIndex().generations().size() == 1);
         region.awaitConvergence();
         assertThat(region.homeRequests).isEmpty();
     }
@@ -150,7 +152,7 @@ class RecoveryTest {
     void flippedByteIsFoundAndHealedFromThePeer() throws IOException {
         region.writing = false;
         region.simulation.runFor(Duration.ofSeconds(3));
-        SimulatedRegion.Process process = region.processes.get("a");
+        SimulatedRegion.NodeProcess process = region.processes.get("a");
         for (Path file : process.storage().listCommitFiles()) {
             if (file.toString().endsWith(".dvd")) {
                 try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
@@ -158,7 +160,8 @@ class RecoveryTest {
                 }
             }
         }
-        region.awaitCondition("failure", () -> process.metrics().replicaFailures().count() > 0);
+        region.awaitCondition(
+                "failure", () -> process.metrics().replicaFailures().count() > 0);
         region.awaitConvergence();
         assertThat(process.metrics().copiedBytes().count()).isPositive();
     }
@@ -180,8 +183,10 @@ class RecoveryTest {
         region.writing = false;
         region.simulation.runFor(Duration.ofSeconds(2));
         region.home.moveReplicas(PLACEMENT);
-        region.awaitCondition("floor at the head", () -> region.listStatuses().stream()
-                .allMatch(status -> status.replayFloorSeqNo() == region.home.getSeqNo()));
+        region.awaitCondition(
+                "floor at the head",
+                () -> region.listStatuses().stream()
+                        .allMatch(status -> status.replayFloorSeqNo() == region.home.getSeqNo()));
     }
 
     private void restartReplicas() throws IOException {

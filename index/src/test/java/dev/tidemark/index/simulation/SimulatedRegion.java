@@ -25,6 +25,7 @@ import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -56,11 +57,11 @@ final class SimulatedRegion implements AutoCloseable {
             "backfill.window_chunks", "6"));
 
     /** One process of a node. */
-    record Process(ReplicaManager manager, VolatileStorage storage, IndexMetrics metrics) {}
+    record NodeProcess(ReplicaManager manager, VolatileStorage storage, IndexMetrics metrics) {}
 
     final Simulation simulation;
     final RandomGenerator random;
-    final Map<String, Process> processes = new TreeMap<>();
+    final Map<String, NodeProcess> processes = new TreeMap<>();
     final List<BackfillRequest> homeRequests = new ArrayList<>();
     final ModelHome home;
     final ModelRelay relay;
@@ -100,7 +101,7 @@ final class SimulatedRegion implements AutoCloseable {
     void startNode(String node, Path disk) throws IOException {
         RoleContext context = network.startRole(node, Role.INDEX, SETTINGS);
         EventLoop loop = context.loop();
-        IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
+        IndexMetrics metrics = IndexMetrics.registerMeters(new SimpleMeterRegistry());
         VolatileStorage storage = new VolatileStorage(disk, metrics);
         NodeServices services = new NodeServices(
                 context,
@@ -113,7 +114,7 @@ final class SimulatedRegion implements AutoCloseable {
         relay.liveNodes.add(node);
         ReplicaManager manager =
                 new ReplicaManager(services, storage.listShards(), listener -> startLink(node, loop, listener));
-        processes.put(node, new Process(manager, storage, metrics));
+        processes.put(node, new NodeProcess(manager, storage, metrics));
     }
 
     /** Cuts the power of {@code node}, and returns what is left on its disk. */
@@ -138,7 +139,7 @@ final class SimulatedRegion implements AutoCloseable {
     }
 
     void awaitCondition(String description, BooleanSupplier condition) {
-        assertThat(simulation.runUntil(condition, Duration.ofSeconds(120)))
+        assertThat(simulation.runUntil(condition, Duration.ofMinutes(2)))
                 .as(() -> description + "; point " + relay.point + ", replicas " + relay.statusesByNode)
                 .isTrue();
     }
@@ -170,9 +171,10 @@ final class SimulatedRegion implements AutoCloseable {
 
     private int countStoredShards() {
         int shardCount = 0;
-        for (Process process : processes.values()) {
+        for (NodeProcess process : processes.values()) {
             try {
-                shardCount += VolatileStorage.listChildren(process.storage().path).size();
+                shardCount +=
+                        VolatileStorage.listChildren(process.storage().path).size();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -250,13 +252,16 @@ final class SimulatedRegion implements AutoCloseable {
     private void checkTick(String node, ShardId shard, Tick tick) {
         ReplicaManager.AcquiredTick acquired =
                 processes.get(node).manager().acquireTick(shard, tick.seqNo()).orElseThrow();
-        HashRange range = HashRange.ofShard(shard.shardNumber(), acquired.layout().shardCount());
+        HashRange range =
+                HashRange.ofShard(shard.shardNumber(), acquired.layout().shardCount());
         List<String> expected = home.listRecords(range, tick.seqNo()).stream()
                 .filter(record -> record instanceof DocumentRecord.Put)
                 .map(record -> describeDocument((DocumentRecord.Put) record))
                 .toList();
         try (HeldTick held = acquired.held()) {
-            assertThat(held.snapshot().scanRange(HashRange.ALL, Integer.MAX_VALUE).documents())
+            assertThat(held.snapshot()
+                            .scanRange(HashRange.ALL, Integer.MAX_VALUE)
+                            .documents())
                     .as("shard %s on node %s at %s", shard, node, tick)
                     .map(SimulatedRegion::describeDocument)
                     .isEqualTo(expected);
