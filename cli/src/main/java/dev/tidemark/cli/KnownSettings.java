@@ -4,13 +4,18 @@ import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.SettingRegistry;
 import dev.tidemark.gateway.GatewaySettings;
+import dev.tidemark.index.IndexSettings;
 import dev.tidemark.transport.TransportSettings;
 import java.util.List;
 
 /** The settings of every module. */
 final class KnownSettings {
-    static final SettingRegistry REGISTRY = new SettingRegistry(
-            List.of(CoreSettings.class, TransportSettings.class, ChannelSettings.class, GatewaySettings.class));
+    static final SettingRegistry REGISTRY = new SettingRegistry(List.of(
+            CoreSettings.class,
+            TransportSettings.class,
+            ChannelSettings.class,
+            IndexSettings.class,
+            GatewaySettings.class));
 
     private KnownSettings() {}
 }

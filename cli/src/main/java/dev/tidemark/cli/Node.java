@@ -6,6 +6,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.gateway.GatewayRole;
+import dev.tidemark.index.IndexRole;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.netty.NettyTransport;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -68,7 +69,7 @@ final class Node implements AutoCloseable {
         return switch (role) {
             case LOG -> rejectRole(context, directory);
             case RELAY -> rejectRole(context, directory);
-            case INDEX -> rejectRole(context, directory);
+            case INDEX -> IndexRole.start(context, directory);
             case GATEWAY -> GatewayRole.start(context, directory);
         };
     }
