@@ -1,0 +1,136 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.home.consensus.CheckpointProtocol.Chunk;
+import dev.tidemark.home.consensus.CheckpointProtocol.CreateLogCheckpoint;
+import dev.tidemark.home.consensus.CheckpointProtocol.FileEntry;
+import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
+import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
+import dev.tidemark.home.consensus.CheckpointProtocol.ReleaseLogCheckpoint;
+import dev.tidemark.transport.Endpoint;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves checkpoints of the local state, at most one per requesting node. Confined to a loop that may block. */
+final class CheckpointSource {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointSource.class);
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+    private record Lease(Manifest manifest, long lastUseNanos) {}
+
+    private final Path directory;
+    private final EventLoop loop;
+    private final StateMachineDriver driver;
+    private final Predicate<UUID> isMemberOfGroup;
+    private final Map<String, Lease> leasesByNode = new HashMap<>();
+
+    /** Replaces the contents of {@code directory}. */
+    CheckpointSource(Path directory, EventLoop loop, StateMachineDriver driver, Predicate<UUID> isMemberOfGroup) {
+        this.directory = directory;
+        this.loop = loop;
+        this.driver = driver;
+        this.isMemberOfGroup = isMemberOfGroup;
+    }
+
+    void startServing(Endpoint endpoint) {
+        loop.execute(() -> deleteDirectory(directory));
+        endpoint.onRequest(
+                CreateLogCheckpoint.class,
+                loop,
+                (sender, request) -> respond(() -> createCheckpoint(sender.node(), request)));
+        endpoint.onRequest(
+                ReadLogCheckpoint.class, loop, (sender, request) -> respond(() -> readChunk(sender.node(), request)));
+        endpoint.onMessage(
+                ReleaseLogCheckpoint.class,
+                loop,
+                (_, message) ->
+                        releaseLeases(lease -> lease.manifest().checkpointId().equals(message.checkpointId())));
+        loop.schedulePeriodically(
+                IDLE_TIMEOUT.dividedBy(4),
+                () -> releaseLeases(lease -> loop.getNanoTime() - lease.lastUseNanos() > IDLE_TIMEOUT.toNanos()));
+    }
+
+    private Manifest createCheckpoint(String node, CreateLogCheckpoint request) throws IOException {
+        Lease previous = leasesByNode.get(node);
+        releaseLeases(lease -> lease.equals(previous));
+        UUID checkpointId = UUID.randomUUID();
+        Path checkpoint = Files.createDirectories(directory).resolve(checkpointId.toString());
+        try {
+            if (!isMemberOfGroup.test(request.groupId()) || !driver.createCheckpoint(checkpoint)) {
+                throw new IOException("this node holds no state of group " + request.groupId());
+            }
+            List<FileEntry> files = new ArrayList<>();
+            try (DirectoryStream<Path> paths = Files.newDirectoryStream(checkpoint)) {
+                for (Path path : paths) {
+                    files.add(new FileEntry(String.valueOf(path.getFileName()), Files.size(path)));
+                }
+            }
+            Manifest manifest = new Manifest(checkpointId, files);
+            leasesByNode.put(node, new Lease(manifest, loop.getNanoTime()));
+            return manifest;
+        } finally {
+            if (!leasesByNode.containsKey(node)) {
+                deleteDirectory(checkpoint);
+            }
+        }
+    }
+
+    private Chunk readChunk(String node, ReadLogCheckpoint request) throws IOException {
+        Lease lease = leasesByNode.get(node);
+        if (lease == null || !lease.manifest().checkpointId().equals(request.checkpointId())) {
+            throw new IOException("checkpoint " + request.checkpointId() + " has expired");
+        }
+        leasesByNode.put(node, new Lease(lease.manifest(), loop.getNanoTime()));
+        FileEntry entry = lease.manifest().files().get(request.fileIndex());
+        Path path = directory.resolve(request.checkpointId().toString()).resolve(entry.name());
+        byte[] bytes = new byte[Math.clamp(entry.byteCount() - request.offset(), 0, CheckpointProtocol.CHUNK_BYTES)];
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            file.seek(request.offset());
+            file.readFully(bytes);
+        }
+        return new Chunk(bytes, CheckpointProtocol.computeChecksum(bytes));
+    }
+
+    private void releaseLeases(Predicate<Lease> isReleased) {
+        for (Map.Entry<String, Lease> entry : Map.copyOf(leasesByNode).entrySet()) {
+            if (isReleased.test(entry.getValue())) {
+                leasesByNode.remove(entry.getKey());
+                deleteDirectory(directory.resolve(
+                        entry.getValue().manifest().checkpointId().toString()));
+            }
+        }
+    }
+
+    private static void deleteDirectory(Path path) {
+        try {
+            IOUtils.rm(path);
+        } catch (IOException e) {
+            LOG.warn("cannot delete the checkpoint {}: {}", path, e.toString());
+        }
+    }
+
+    private static <T> CompletableFuture<T> respond(IOSupplier<T> handler) {
+        try {
+            return CompletableFuture.completedFuture(handler.get());
+        } catch (IOException | UncheckedIOException e) {
+            return CompletableFuture.failedFuture(ApiException.unavailable("cannot serve a checkpoint: " + e));
+        }
+    }
+}

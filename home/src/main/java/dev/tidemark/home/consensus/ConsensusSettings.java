@@ -1,0 +1,24 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.core.config.Setting;
+import java.time.Duration;
+
+/** The settings of the Raft log. */
+public final class ConsensusSettings {
+    /** The shortest silence of the leader after which a follower campaigns. Failover takes one to three times this. */
+    public static final Setting<Duration> ELECTION_TIMEOUT = Setting.ofDuration("raft.election_timeout", "400ms");
+
+    /** The log that is kept after it is no longer needed locally, so that a restarted node needs no checkpoint. */
+    public static final Setting<Long> RETENTION_BYTES = Setting.ofBytes("raft.retention_bytes", "1gb");
+
+    /** The log that a leader keeps for a follower that is copying a checkpoint or catching up. */
+    public static final Setting<Long> MAX_RETENTION_BYTES = Setting.ofBytes("raft.max_retention_bytes", "16gb");
+
+    /**
+     * The operator's override: the name of a log node that may finish its first recovery on the answers of a majority,
+     * itself included. It asserts that the node's disk is current; if it is not, acknowledged writes can be lost.
+     */
+    public static final Setting<String> FORCE_RECOVERY = new Setting<>("raft.force_recovery", "", text -> text);
+
+    private ConsensusSettings() {}
+}

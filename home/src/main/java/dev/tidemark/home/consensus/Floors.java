@@ -1,0 +1,25 @@
+package dev.tidemark.home.consensus;
+
+/**
+ * Upper bounds on the promises that a restarted member may have forgotten.
+ *
+ * @param term the member may have voted in any term up to this one
+ * @param log the member may have acknowledged any log up to this one
+ */
+record Floors(long term, LogPosition log) {
+    /** The floors of a new member id, which has promised nothing. */
+    static final Floors NONE = new Floors(0, LogPosition.NONE);
+
+    /** Applies to this member's votes for others and to its own campaigns. */
+    boolean allowsVote(long candidateTerm, LogPosition candidateLog) {
+        return candidateTerm > term && allowsPreVote(candidateLog);
+    }
+
+    boolean allowsPreVote(LogPosition candidateLog) {
+        return candidateLog.compareTo(log) >= 0;
+    }
+
+    boolean allowsLeader(long leaderTerm) {
+        return leaderTerm >= term;
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tidemark.home.consensus;
+
+import java.io.IOException;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's sender to one follower: Ratis's, with the corrections below. */
+final class FollowerAppender extends GrpcLogAppender {
+    /** Observes the appenders of one member, on their threads. */
+    interface Observer {
+        void onStarted(FollowerInfo follower);
+
+        void onStopped(FollowerInfo follower);
+
+        void onUnreadableEntry(RaftLogIOException failure);
+    }
+
+    /** Ratis loses a signal that arrives just before the wait, which would delay an entry to the next heartbeat. */
+    private static final long MAX_WAIT_MILLIS = 10;
+
+    private final Observer observer;
+    private long sentCommitIndex = -1;
+
+    FollowerAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower, Observer observer) {
+        super(server, state, follower);
+        this.observer = observer;
+    }
+
+    @Override
+    public GrpcServicesImpl getServerRpc() {
+        return GuardedRpcType.getServices(getServer().getRaftServer());
+    }
+
+    @Override
+    public void run() throws IOException {
+        observer.onStarted(getFollower());
+        try {
+            super.run();
+        } finally {
+            observer.onStopped(getFollower());
+        }
+    }
+
+    @Override
+    public long getWaitTimeMs() {
+        return Math.min(super.getWaitTimeMs(), MAX_WAIT_MILLIS);
+    }
+
+    /** Ratis never lowers a match index, so it would not repair a follower that returned with a shorter log. */
+    @Override
+    protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+        if (replyNextIndex <= getFollower().getMatchIndex()) {
+            // This is the only setter that lowers the match index.
+            getFollower().setSnapshotIndex(replyNextIndex - 1);
+        }
+        return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
+    }
+
+    /**
+     * Asks for a snapshot that includes the first entry of the log. One that ends just before it would be reported as
+     * installed forever, while the leader lacks the term of that previous entry.
+     */
+    @Override
+    public @Nullable TermIndex shouldNotifyToInstallSnapshot() {
+        TermIndex first = super.shouldNotifyToInstallSnapshot();
+        return first == null || first.getIndex() == 0 ? first : TermIndex.valueOf(first.getTerm(), first.getIndex() + 1);
+    }
+
+    /** Also sends a new commit index at once when no entry carries it, so that followers apply without delay. */
+    @Override
+    public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
+            throws RaftLogIOException {
+        AppendEntriesRequestProto request;
+        try {
+            request = super.newAppendEntriesRequest(callId, heartbeat);
+        } catch (RaftLogIOException e) {
+            // The read also fails when it races with a purge or with the appender's shutdown.
+            if (isRunning() && getFollower().getNextIndex() >= getRaftLog().getStartIndex()) {
+                observer.onUnreadableEntry(e);
+            }
+            throw e;
+        }
+        if (request == null
+                && !hasPendingDataRequests()
+                && !hasAppendEntries()
+                && getRaftLog().getLastCommittedIndex() > sentCommitIndex) {
+            sentCommitIndex = getRaftLog().getLastCommittedIndex();
+            request = super.newAppendEntriesRequest(callId, true);
+        }
+        return request;
+    }
+}

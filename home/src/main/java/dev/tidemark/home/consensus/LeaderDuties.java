@@ -1,0 +1,80 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's periodic work: it resigns an ended term, and keeps the membership current. Confined to the loop. */
+final class LeaderDuties {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
+    private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
+
+    private final RoleContext context;
+    private final StateMachineDriver driver;
+    private CompletableFuture<?> resignation = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
+    private long lastPollNanos;
+
+    LeaderDuties(RoleContext context, StateMachineDriver driver) {
+        this.context = context;
+        this.driver = driver;
+        this.lastPollNanos = context.loop().getNanoTime();
+    }
+
+    void checkLeadership(RatisMember member) {
+        long lastLedTerm = driver.getLastLedTerm();
+        LeaderTerm led = driver.getLeaderTerm();
+        if (led != null && !led.hasEnded()) {
+            // Ratis's notification is lost if it comes just before the driver starts the term.
+            if (!member.isLeader(led.getTerm())) {
+                driver.endLeadership(led);
+            } else if (membershipChange.isDone()
+                    && context.loop().getNanoTime() - lastPollNanos >= POLL_INTERVAL_NANOS) {
+                lastPollNanos = context.loop().getNanoTime();
+                membershipChange = updateMembership(member);
+            }
+        } else if (member.isLeader(lastLedTerm) && resignation.isDone()) {
+            // The term accepts no more appends, so only an election lets writes continue.
+            resignation = member.resignLeadership();
+        }
+    }
+
+    /** Completes the accepted appends and hands leadership over, if this node leads. Blocks for a bounded time. */
+    void transferLeadership(RatisMember member) {
+        LeaderTerm led = driver.getLeaderTerm();
+        if (led != null) {
+            awaitCompletion(led.drainAppends());
+            awaitCompletion(member.resignLeadership());
+        }
+    }
+
+    private CompletableFuture<?> updateMembership(RatisMember member) {
+        List<String> logNodes = context.getTopology().listLogNodes();
+        MemberIdentity identity = member.getIdentity();
+        return StatusRound.pollNodes(context.endpoint(), logNodes)
+                .thenComposeAsync(
+                        round -> {
+                            List<MemberId> members = member.listStableMembers();
+                            Optional<List<MemberId>> change =
+                                    MembershipPlanner.planChange(identity, members, logNodes, round);
+                            if (members.isEmpty() || change.isEmpty()) {
+                                return CompletableFuture.completedFuture(true);
+                            }
+                            LOG.info("changing the members from {} to {}", members, change.get());
+                            return member.changeMembers(change.get());
+                        },
+                        context.loop());
+    }
+
+    private static void awaitCompletion(CompletableFuture<?> future) {
+        future.handle((_, _) -> true)
+                .completeOnTimeout(false, HANDOVER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+}

@@ -1,0 +1,203 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.home.consensus.MemberIdentity.Group;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides how a started log node may take part in Raft; {@code models/log_restart.pml} checks the rule. An old disk
+ * looks like a current one, so the node has two safe choices:
+ *
+ * <ul>
+ *   <li>Keep its member id, after hearing from <em>every</em> member. Each vote and acknowledgement that it may have
+ *       forgotten was given to one of them, so their terms and logs bound its promises. A majority does not: the
+ *       candidate that holds a forgotten vote may be outside it.
+ *   <li>Take a new id, which a working leader then swaps in. The old id has crashed for good, as Raft permits.
+ * </ul>
+ *
+ * <p>Confined to the context's event loop.
+ */
+final class LogRecovery {
+    /** Receives the decisions. Every call but {@link #resumeMember} ends the recovery. */
+    interface Listener {
+        /** The node is a founder of {@code group}. It must recover again as a member: it may have been one before. */
+        void foundGroup(Group group);
+
+        /** The node must rejoin under {@code identity}; it has caught up once it has applied {@code leaderPosition}. */
+        void joinGroup(MemberIdentity identity, boolean keepLog, LogPosition leaderPosition);
+
+        /** The node may act under its id. Called again whenever the log floor falls, until {@link #stopRounds}. */
+        void resumeMember(Floors floors);
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+    private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final RoleContext context;
+    private final EventLoop loop;
+    private final boolean forced;
+    private final Listener listener;
+    private final Set<String> reportedNodes = new TreeSet<>();
+    private @Nullable Floors floors;
+    private long lastWarningNanos;
+    private boolean stopped;
+
+    private LogRecovery(RoleContext context, boolean forced, Listener listener) {
+        this.context = context;
+        this.loop = context.loop();
+        this.forced = forced;
+        this.listener = listener;
+        this.lastWarningNanos = loop.getNanoTime();
+    }
+
+    /** Starts the first round. For {@code forced}, see {@link ConsensusSettings#FORCE_RECOVERY}. */
+    static LogRecovery startRounds(RoleContext context, boolean forced, Listener listener) {
+        LogRecovery recovery = new LogRecovery(context, forced, listener);
+        recovery.startRound();
+        return recovery;
+    }
+
+    void stopRounds() {
+        stopped = true;
+    }
+
+    private void startRound() {
+        Set<String> nodes = new TreeSet<>(context.getTopology().listLogNodes());
+        nodes.add(context.node().name());
+        reportedNodes.stream()
+                .filter(node -> context.getTopology().findNode(node).isPresent())
+                .forEach(nodes::add);
+        var _ = StatusRound.pollNodes(context.endpoint(), nodes)
+                .thenAccept(round -> loop.execute(() -> finishRound(round)));
+    }
+
+    private void finishRound(StatusRound round) {
+        if (stopped) {
+            return;
+        }
+        round.findAnswer(context.node().name()).ifPresent(own -> {
+            if (own.identity().group() == null) { decideAsEmpty(own, round);
+            } else {
+                decideAsMember(own, round);
+            }
+        });
+        if (!stopped) {
+            loop.schedule(ROUND_INTERVAL, this::startRound);
+        }
+    }
+
+    private void decideAsEmpty(MemberStatus own, StatusRound round) {
+        for (MemberStatus answer : round.answers()) {
+            Group group = answer.identity().group();
+            if (group != null
+                    && own.identity().damage() == null
+                    && group.founders().contains(own.identity().id())) {
+                foundGroup(group);
+                return;
+            }
+        }
+        Optional<MemberStatus> leader = round.findWorkingLeader();
+        List<String> logNodes = context.getTopology().listLogNodes();
+        List<String> silentNodes = round.listSilentNodes(logNodes);
+        boolean historyExists = round.answers().stream()
+                .map(MemberStatus::identity)
+                .anyMatch(identity -> identity.group() != null || identity.damage() != null);
+        if (leader.isPresent()) {
+            joinLeader(leader.get(), false);
+        } else if (historyExists) {
+            warnPeriodically("has no usable log, and waits for the other log nodes to elect a leader");
+        } else if (silentNodes.isEmpty() && logNodes.indexOf(context.node().name()) == 0) {
+            // Only the first node creates a group, so that two nodes never found one each.
+            List<MemberId> founders = logNodes.stream()
+                    .map(node -> round.findAnswer(node).orElseThrow().identity().id())
+                    .toList();
+            foundGroup(new Group(new UUID(context.random().nextLong(), context.random().nextLong()), founders));
+        } else {
+            warnPeriodically("is empty, and cannot start a new cluster before " + silentNodes + " report empty");
+        }
+    }
+
+    private void decideAsMember(MemberStatus own, StatusRound round) {
+        Optional<MemberStatus> leader = round.findWorkingLeader();
+        if (leader.isPresent() && !leader.get().sharesGroupWith(own)) {
+            if (own.lastPosition().equals(LogPosition.NONE) && own.term() == 0) {
+                joinLeader(leader.get(), false);
+            } else {
+                warnPeriodically("holds another history than the leader ["
+                        + leader.get().identity().id().node() + "]; empty its data directory to make it join");
+            }
+            return;
+        }
+        List<MemberStatus> answers =
+                round.answers().stream().filter(own::sharesGroupWith).toList();
+        MemberStatus best = answers.stream()
+                .max(Comparator.comparing((MemberStatus answer) -> !answer.members().isEmpty())
+                        .thenComparing(MemberStatus::lastPosition))
+                .orElseThrow();
+        List<String> memberNodes = best.listMemberNodes();
+        reportedNodes.addAll(memberNodes);
+        List<String> silentNodes = round.listSilentNodes(memberNodes);
+        int toleratedSilentCount = forced ? (memberNodes.size() - 1) / 2 : 0;
+        if (!memberNodes.isEmpty() && silentNodes.isEmpty()) {
+            resumeMember(answers);
+        } else if (floors != null) {
+            LOG.debug("keeps the floors {}: {} did not answer", floors, silentNodes);
+        } else if (leader.isPresent()) {
+            joinLeader(leader.get(), true);
+        } else if (!memberNodes.isEmpty() && silentNodes.size() <= toleratedSilentCount) {
+            LOG.warn("recovery is forced without an answer from {}; the local disk is assumed current", silentNodes);
+            resumeMember(answers);
+        } else {
+            warnPeriodically("cannot vote before " + silentNodes + " answer, because its disk may be old. Start or"
+                    + " replace them, or see the setting " + ConsensusSettings.FORCE_RECOVERY.key());
+        }
+    }
+
+    private void resumeMember(List<MemberStatus> answers) {
+        LogPosition bestLog = answers.stream()
+                .map(MemberStatus::lastPosition)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        if (floors == null) {
+            long highestTerm = answers.stream().mapToLong(MemberStatus::term).max().orElseThrow();
+            floors = new Floors(Math.max(highestTerm, bestLog.term()), bestLog);
+        } else if (bestLog.compareTo(floors.log()) < 0) {
+            // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any
+            // complete round bounds the forgotten acknowledgements.
+            floors = new Floors(floors.term(), bestLog);
+        } else {
+            return;
+        }
+        listener.resumeMember(floors);
+    }
+
+    private void foundGroup(Group group) {
+        stopRounds();
+        listener.foundGroup(group);
+    }
+
+    private void joinLeader(MemberStatus leader, boolean keepLog) {
+        stopRounds();
+        // The id is always fresh: the stored one may be from an old disk, and have been a member since.
+        MemberId id = MemberId.generateId(context.node().name(), context.random());
+        listener.joinGroup(new MemberIdentity(id, leader.identity().group(), null), keepLog, leader.lastPosition());
+    }
+
+    private void warnPeriodically(String message) {
+        if (loop.getNanoTime() - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+            lastWarningNanos = loop.getNanoTime();
+            LOG.warn("log node [{}] {}", context.node().name(), message);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package dev.tidemark.home.consensus;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Filters one member's Raft traffic: none passes before recovery, and afterwards only what the {@link Floors} allow.
+ * Thread-safe.
+ */
+final class MemberGuard {
+    private final RaftPeerId peerId;
+private final RaftGroupId groupId;
+    private volatile @Nullable Floors floors;
+    private volatile CompletableFuture<?> previousAppends = CompletableFuture.completedFuture(null);
+
+    MemberGuard(RaftPeerId peerId, RaftGroupId groupId) { this.peerId = peerId; this.groupId = groupId;
+    }
+
+    void admitMember(Floors newFloors) {
+        floors = newFloors;
+    }
+
+    @Nullable
+    Floors getFloors() {
+        return floors;
+    }
+
+    /** Checks a vote request that this member receives or sends. */
+    void checkCandidate(RequestVoteRequestProto request) throws IOException {
+        Floors current = requireFloors();
+        LogPosition log = new LogPosition(
+                request.getCandidateLastEntry().getTerm(),
+                request.getCandidateLastEntry().getIndex());
+        if (request.getPreVote() ? !current.allowsPreVote(log) : !current.allowsVote(request.getCandidateTerm(), log)) {
+            throw new ServerNotReadyException(peerId + " may have promised " + current + " before its restart; the"
+                    + " candidate has term " + request.getCandidateTerm() + " and log " + log);
+        }
+    }
+
+    /** Ratis ignores the addressee, so a leader would count a new member's replies for the id that it replaces. */
+    Floors checkAddressee(RaftRpcRequestProto request) throws IOException {
+        if (!request.getReplyId().equals(peerId.toByteString()) || !request.getRaftGroupId().getId().equals(groupId.toByteString())) {
+            throw new ServerNotReadyException(
+                    peerId + " received a request for " + request.getReplyId().toStringUtf8());
+        }
+        return requireFloors();
+    }
+
+    void checkInstallSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        if (!checkAddressee(request.getServerRequest()).allowsLeader(request.getLeaderTerm())) {
+            throw new ServerNotReadyException(peerId + " has heard of a term after " + request.getLeaderTerm());
+        }
+    }
+
+    /**
+     * Shares a monitor with {@link #appendEntries}: Ratis checks a leader's term and appends its entries in two steps,
+     * and a vote between them would not account for entries that are then acknowledged.
+     */
+    synchronized RequestVoteReplyProto requestVote(RaftServer server, RequestVoteRequestProto request)
+            throws IOException {
+        checkAddressee(request.getServerRequest());
+        checkCandidate(request);
+        return server.requestVote(request);
+    }
+
+    synchronized CompletableFuture<AppendEntriesReplyProto> appendEntries(
+            RaftServer server, AppendEntriesRequestProto request) throws IOException {
+        Floors current = checkAddressee(request.getServerRequest());
+        if (!current.allowsLeader(request.getLeaderTerm())) {
+            return CompletableFuture.completedFuture(buildStaleLeaderReply(request, current.term()));
+        }
+        // Without a previous entry, Ratis would commit a local entry that it has not matched against the leader's.
+        CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(
+                request.hasPreviousLog()
+                        ? request
+                        : request.toBuilder()
+                                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                                .build());
+        if (request.getEntriesCount() == 0) {
+            return reply;
+        }
+        // Ratis acknowledges a resent entry at once, although the first copy may not be synced yet.
+        CompletableFuture<AppendEntriesReplyProto> syncedReply = previousAppends.thenCompose(_ -> reply);
+        previousAppends = syncedReply;
+        return syncedReply;
+    }
+
+    /** Returns whether an append has failed. Every later one fails too, so the server must be restarted. */
+    boolean hasFailedAppend() {
+        return previousAppends.isCompletedExceptionally();
+    }
+
+    private Floors requireFloors() throws IOException {
+        Floors current = floors;
+        if (current == null) {
+            throw new ServerNotReadyException(peerId + " is recovering");
+        }
+        return current;
+    }
+
+    private AppendEntriesReplyProto buildStaleLeaderReply(AppendEntriesRequestProto request, long term) {
+        RaftRpcRequestProto header = request.getServerRequest();
+        return AppendEntriesReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setRequestorId(header.getRequestorId())
+                        .setReplyId(header.getReplyId())
+                        .setRaftGroupId(header.getRaftGroupId())
+                        .setCallId(header.getCallId()))
+                .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                .setTerm(term)
+                .setMatchIndex(RaftLog.INVALID_LOG_INDEX)
+                .setIsHearbeat(request.getEntriesCount() == 0)
+                .build();
+    }
+}

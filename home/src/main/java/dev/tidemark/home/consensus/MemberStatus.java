@@ -1,0 +1,44 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.transport.Request;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * What a log node reports to the others, also while it is recovering.
+ *
+ * @param lastPosition the end of the log; only the applied position while the node awaits admission
+ * @param members the ids of the node's newest configuration and of its applied one
+ */
+record MemberStatus(
+        MemberIdentity identity, Activity activity, long term, LogPosition lastPosition, List<MemberId> members) {
+
+    /** The node's part in Raft. */
+    enum Activity {
+        /** Empty, damaged or recovering. */
+        INACTIVE,
+        FOLLOWING,
+        /** Has committed an entry in its term. */
+        LEADING
+    }
+
+    /** Asks a log node for its status. */
+    record MemberStatusRequest() implements Request<MemberStatus> {
+        @Override
+        public Class<MemberStatus> getResponseType() {
+            return MemberStatus.class;
+        }
+    }
+
+    static MemberStatus ofEmpty(MemberIdentity identity) {
+        return new MemberStatus(identity, Activity.INACTIVE, 0, LogPosition.NONE, List.of());
+    }
+
+    boolean sharesGroupWith(MemberStatus other) {
+        return Objects.equals(identity.group(), other.identity.group());
+    }
+
+    List<String> listMemberNodes() {
+        return members.stream().map(MemberId::node).distinct().toList();
+    }
+}

@@ -1,0 +1,159 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The {@link ReplicatedLog} on Apache Ratis. The group's members follow the log nodes of the context's topology, which
+ * must reflect every applied catalog by the time that {@link ReplicatedStateMachine#onLeadershipGained} returns.
+ */
+public final class RaftReplicatedLog implements ReplicatedLog {
+    // Each of these may block, on a Ratis lock or on the disk, without delaying the others or the role's loop.
+    private final ThreadEventLoop supervisorLoop = new ThreadEventLoop("raft-supervisor");
+    private final ThreadEventLoop appendLoop = new ThreadEventLoop("raft-append");
+    private final ThreadEventLoop statusLoop = new ThreadEventLoop("raft-status");
+    private final ThreadEventLoop uploadLoop = new ThreadEventLoop("raft-checkpoint-upload");
+    private final ThreadEventLoop downloadLoop = new ThreadEventLoop("raft-checkpoint-download");
+
+    private final StateMachineDriver driver;
+    private final MemberSupervisor supervisor;
+    private final Object appendLock = new Object();
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private RaftReplicatedLog(RoleContext context, LogStorage storage, ReplicatedStateMachine stateMachine) {
+        driver = new StateMachineDriver(
+                stateMachine, appendLoop, context.metrics().timer("tidemark.raft.commit.latency"));
+        RoleContext supervisorContext = new RoleContext(
+                context.node(),
+                context.membership(),
+                context.settings(),
+                context.endpoint(),
+                supervisorLoop,
+                // Member ids must never repeat, even if the role's generator is seeded.
+                new SplittableRandom(UUID.randomUUID().getLeastSignificantBits()),
+                context.metrics());
+        supervisor = new MemberSupervisor(supervisorContext, storage, driver, downloadLoop);
+    }
+
+    /**
+     * Returns without waiting for the other log nodes. The state machine may be called before the return.
+     *
+     * @param directory is used by the log alone
+     * @throws UncheckedIOException if the node's Raft port cannot be bound
+     */
+    public static RaftReplicatedLog start(RoleContext context, Path directory, ReplicatedStateMachine stateMachine) {
+        checkPort(context.node());
+        LogStorage storage = new LogStorage(directory);
+        RaftReplicatedLog log = new RaftReplicatedLog(context, storage, stateMachine);
+        context.endpoint().onRequest(MemberStatusRequest.class, log.statusLoop, (_, _) -> log.reportStatus());
+        new CheckpointSource(
+                        storage.getCheckpointDirectory().resolve("outgoing"), log.uploadLoop, log.driver, log::isMemberOf)
+                .startServing(context.endpoint());
+        log.registerGauges(context.metrics());
+        log.supervisorLoop.execute(log.supervisor::startSupervision);
+        return log;
+    }
+
+    @Override
+    public CompletableFuture<Long> append(long term, byte[] payload) {
+        if (payload.length > MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException(
+                    "payload has " + payload.length + " bytes, expected at most " + MAX_PAYLOAD_BYTES);
+        }
+        LeaderTerm led = driver.getLeaderTerm();
+        if (led != null && led.getTerm() == term) {
+            synchronized (appendLock) {
+                LeaderTerm.Append append = led.acceptAppend(payload);
+                if (append != null) {
+                    appendLoop.execute(() -> supervisor.findMember().ifPresent(member -> member.submitAppend(append)));
+                    return append.result();
+                }
+            }
+            driver.endLeadership(led.hasEnded() ? led : null);
+        }
+        return CompletableFuture.failedFuture(
+                new LeadershipLostException("this node does not lead term " + term, false));
+    }
+
+    @Override
+    public Optional<String> findLeader() {
+        return supervisor.findMember().flatMap(RatisMember::findLeader);
+    }
+
+    @Override
+    public boolean isRecovered() {
+        return supervisor.isRecovered();
+    }
+
+    @Override
+    public void rejoinAsEmpty(String reason) {
+        driver.suspendState();
+        supervisorLoop.execute(() -> supervisor.rejoinAsEmpty(reason));
+    }
+
+    @Override
+    public void close() {
+        if (closed.compareAndSet(false, true)) {
+            CompletableFuture.runAsync(supervisor::closeMember, supervisorLoop).join();
+            driver.closeDriver();
+            List.of(supervisorLoop, appendLoop, statusLoop, uploadLoop, downloadLoop)
+                    .forEach(ThreadEventLoop::close);
+        }
+    }
+
+    private CompletableFuture<MemberStatus> reportStatus() {
+        return supervisor
+                .findStatus()
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> CompletableFuture.failedFuture(ApiException.unavailable("the log is not open")));
+    }
+
+    private boolean isMemberOf(UUID groupId) {
+        return supervisor
+                .findMember()
+                .map(member -> member.getIdentity().group())
+                .filter(group -> group.id().equals(groupId))
+                .isPresent();
+    }
+
+    private void registerGauges(MeterRegistry metrics) {
+        Gauge.builder(
+                        "tidemark.raft.term",
+                        () -> supervisor.findMember().map(RatisMember::getTerm).orElse(0L))
+                .register(metrics);
+        Gauge.builder("tidemark.raft.applied.index", () -> driver.getAppliedPosition().index())
+                .register(metrics);
+        Gauge.builder("tidemark.raft.leader", () -> driver.getLeaderTerm() == null ? 0 : 1)
+                .register(metrics);
+        Gauge.builder("tidemark.raft.recovered", () -> isRecovered() ? 1 : 0).register(metrics);
+    }
+
+    /** The server binds later and retries forever, so a wrong address would otherwise only be logged. */
+    private static void checkPort(NodeSpec node) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(node.host(), node.raftPort()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "node [" + node.name() + "] cannot bind its Raft port " + node.host() + ":" + node.raftPort() + ": "
+                            + e.getMessage(),
+                    e);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Settings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Every Ratis option that differs from its default, with the reason. */
+final class RatisConfiguration {
+    static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf(ReplicatedLog.MAX_PAYLOAD_BYTES + 1024L);
+    static final int MAX_PENDING_ENTRIES = 8192;
+    static final long MAX_PENDING_BYTES = 128L << 20;
+
+    private static final long MEBIBYTE = 1L << 20;
+
+    private RatisConfiguration() {}
+
+    /** Creates the options that are objects. TLS for the Raft port belongs here: {@code GrpcConfigKeys.TLS.setConf}. */
+    static Parameters createParameters(GuardedRpcType.Hooks hooks) {
+        Parameters parameters = new Parameters();
+        hooks.addTo(parameters);
+        return parameters;
+    }
+
+    static RaftProperties createProperties(NodeSpec node, Settings settings, Path storageDirectory) {
+        RaftProperties properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
+        configureNetwork(properties, node);
+        configureTimeouts(properties, settings.get(ConsensusSettings.ELECTION_TIMEOUT).toMillis());
+        configureLog(properties, settings.get(ConsensusSettings.RETENTION_BYTES));
+        return properties;
+    }
+
+    private static void configureNetwork(RaftProperties properties, NodeSpec node) {
+        RaftConfigKeys.Rpc.setType(properties, new GuardedRpcType());
+        GrpcConfigKeys.Server.setHost(properties, node.host());
+        GrpcConfigKeys.Server.setPort(properties, node.raftPort());
+        // A member has at most eight connections each way; the default is two threads per core.
+        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
+        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
+        GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf(4 * MEBIBYTE));
+        // Checkpoints travel on the bulk lane, so Ratis only notifies the follower.
+        Log.Appender.setInstallSnapshotEnabled(properties, false);
+        Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+        // The default backoff reaches 5 s, which a restarted follower would wait.
+        Log.Appender.setRetryPolicy(properties, "1ms,10,100ms," + (Integer.MAX_VALUE - 10));
+    }
+
+    private static void configureTimeouts(RaftProperties properties, long electionTimeoutMillis) {
+        Rpc.setTimeoutMin(properties, ofMillis(electionTimeoutMillis));
+        Rpc.setTimeoutMax(properties, ofMillis(electionTimeoutMillis * 3 / 2));
+        // By default, a leader that lost its majority skips elections for 10 s, though its log may be the only best.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, ofMillis(2 * electionTimeoutMillis));
+        // By default, the server closes itself after a pause of 60 s.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        // A joining member restarts its server to install a checkpoint.
+        RaftServerConfigKeys.setStagingTimeout(properties, ofMillis(5000));
+        // An append is never retried, so the cached replies only take memory.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, ofMillis(1000));
+    }
+
+    private static void configureLog(RaftProperties properties, long retentionBytes) {
+        Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE.getSize() + 8));
+        RaftServerConfigKeys.Write.setElementLimit(properties, MAX_PENDING_ENTRIES);
+        // Ratis rounds each pending entry up to a mebibyte. LeaderTerm enforces the real limit.
+        RaftServerConfigKeys.Write.setByteLimit(
+                properties, SizeInBytes.valueOf(MAX_PENDING_BYTES + MAX_PENDING_ENTRIES * MEBIBYTE));
+        // Whole segments are cached, and a cached barrier takes about ten times its size on disk.
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        long segmentBytes = Math.clamp(Math.min(heapBytes / 512, retentionBytes / 4), 4096, 16 * MEBIBYTE);
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(segmentBytes, 4 * MEBIBYTE)));
+        Log.setSegmentCacheNumMax(properties, 4);
+        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(heapBytes / 16));
+        Log.setPurgeGap(properties, 1);
+        // Metadata entries would double the number of syncs.
+        Log.setLogMetadataEnabled(properties, false);
+        // Composition identifies a resent request by its first index alone, and so acknowledges entries that it never
+        // wrote. MemberGuard orders the appends instead.
+        Log.setAppendEntriesComposeEnabled(properties, false);
+        // Truncates a torn tail. LogStorage has dealt with every other corruption before the server starts.
+        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    }
+
+    private static TimeDuration ofMillis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,319 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.home.consensus.MemberIdentity.Group;
+import dev.tidemark.home.consensus.MemberStatus.Activity;
+import dev.tidemark.transport.RoleContext;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOSupplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.ExitUtils;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a Ratis server under one member id. It takes no part in Raft until {@link #admitMember}. Thread-safe. */
+final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.Observer {
+    /** Copies a checkpoint for {@code member}; see {@link RatisStateMachine.Listener#onCheckpointNeeded}. */
+    interface CheckpointFetcher {
+        CompletableFuture<TermIndex> fetchCheckpoint(RatisMember member, String sourceNode);
+    }
+
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
+
+    static {
+        // Ratis would call System.exit when it cannot bind its port.
+        ExitUtils.disableSystemExit();
+    }
+
+    private final RoleContext context;
+    private final MemberIdentity identity;
+    private final Group group;
+    private final LogStorage storage;
+    private final StateMachineDriver driver;
+    private final CheckpointFetcher checkpointFetcher;
+    private final MemberGuard guard;
+    private final RatisStateMachine stateMachine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong callId = new AtomicLong();
+    private final Set<FollowerInfo> followers = ConcurrentHashMap.newKeySet();
+    private volatile List<MemberId> appliedMembers;
+    private volatile @Nullable String failure;
+
+    /** Verifies the log and creates the server. The caller calls {@link #closeServer} even if the start fails. */
+    RatisMember(
+            RoleContext context,
+            MemberIdentity identity,
+            LogStorage storage,
+            StateMachineDriver driver,
+            CheckpointFetcher checkpointFetcher)
+            throws IOException {
+        this.context = context;
+        this.identity = identity;
+        this.group = Objects.requireNonNull(identity.group());
+        this.storage = storage;
+        this.driver = driver;
+        this.checkpointFetcher = checkpointFetcher;
+
+        LogPosition durablePosition = driver.getDurablePosition();
+        storage.prepareLog(group, durablePosition);
+        Optional<LogEntryProto> configuration = storage.readConfiguration();
+        boolean founding = configuration.isEmpty() && group.founders().contains(identity.id());
+        List<MemberId> initialMembers = founding ? group.founders() : List.of();
+        appliedMembers = configuration.map(RatisMember::listMembers).orElse(initialMembers);
+
+        RaftPeerId peerId = RaftPeerId.valueOf(identity.id().toString());
+        RaftGroupId groupId = RaftGroupId.valueOf(group.id());
+        guard = new MemberGuard(peerId, groupId);
+        stateMachine = new RatisStateMachine(driver, durablePosition, this);
+        server = RaftServer.newBuilder()
+                .setServerId(peerId)
+                .setGroup(RaftGroup.valueOf(
+                        groupId, initialMembers.stream().map(this::createPeer).toList()))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStateMachine(stateMachine)
+                .setProperties(RatisConfiguration.createProperties(
+                        context.node(), context.settings(), storage.getRatisDirectory()))
+                .setParameters(RatisConfiguration.createParameters(
+                        new GuardedRpcType.Hooks(guard, this::isResponsive, this)))
+                .build();
+        division = server.getDivision(groupId);
+    }
+
+    void startServer() throws IOException {
+        server.start();
+    }
+
+    void closeServer() throws IOException {
+        server.close();
+    }
+
+    MemberIdentity getIdentity() {
+        return identity;
+    }
+
+    void admitMember(Floors floors) {
+        guard.admitMember(floors);
+    }
+
+    @Nullable
+    Floors getFloors() {
+        return guard.getFloors();
+    }
+
+    /** Returns why the server must be restarted, if it must. */
+    Optional<String> findFailure() {
+        boolean running = division.getInfo().isAlive() && division.getRaftLog().isOpened() && !guard.hasFailedAppend();
+        return Optional.ofNullable(failure).or(() -> running ? Optional.empty() : Optional.of("Ratis has stopped"));
+    }
+
+    Optional<String> findLeader() {
+        return Optional.ofNullable(division.getInfo().getLeaderId())
+                .map(id -> MemberId.parseId(id.toString()).node());
+    }
+
+    long getTerm() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    boolean isLeader(long term) {
+        return division.getInfo().isLeader() && getTerm() == term;
+    }
+
+    /** Returns the members, or empty during a membership change. */
+    List<MemberId> listStableMembers() {
+        RaftConfiguration configuration = division.getRaftConf();
+        return configuration.getPreviousPeers().isEmpty() ? listIds(configuration.getCurrentPeers()) : List.of();
+    }
+
+    MemberStatus getStatus() {
+        DivisionInfo info = division.getInfo();
+        // Until its admission is committed, nothing committed depends on this member's log, and the others refuse its
+        // campaign. As their floor, a tail that only it holds would block every election.
+        boolean reportsLog = info.isLeader()
+                || appliedMembers.contains(identity.id())
+                || listStableMembers().contains(identity.id());
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        LogPosition lastPosition = driver.getAppliedPosition();
+        if (reportsLog && last != null && last.getIndex() > lastPosition.index()) {
+            lastPosition = new LogPosition(last.getTerm(), last.getIndex());
+        }
+        Activity activity = info.isLeaderReady() ? Activity.LEADING : Activity.FOLLOWING;
+        List<MemberId> members = Stream.concat(
+                        listIds(division.getRaftConf().getAllPeers()).stream(), appliedMembers.stream())
+                .distinct()
+                .toList();
+        return new MemberStatus(
+                identity, getFloors() == null ? Activity.INACTIVE : activity, getTerm(), lastPosition, members);
+    }
+
+    /** Puts {@code append} into the log, or ends its term. Calls must be serialized. */
+    void submitAppend(LeaderTerm.Append append) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(division.getMemberId().getGroupId())
+                .setCallId(callId.incrementAndGet())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(new RatisStateMachine.AppendMessage(append))
+                .build();
+        // The division appends on this thread; the server would hand each request to a pool and wait for it.
+        var _ = submitRequest(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
+                .thenAccept(succeeded -> driver.endLeadership(succeeded ? null : append.owner()));
+    }
+
+    CompletableFuture<Boolean> changeMembers(List<MemberId> members) {
+        // A node that has left the topology keeps its address until its removal is committed.
+        List<RaftPeer> peers = members.stream().map(id -> Objects.requireNonNullElseGet(division.getRaftConf().getPeer(RaftPeerId.valueOf(id.toString())), () -> createPeer(id))).toList();
+        return submitRequest(() -> server.setConfigurationAsync(new SetConfigurationRequest(
+                clientId, server.getId(), division.getMemberId().getGroupId(), callId.incrementAndGet(), peers)));
+    }
+
+    /** Transfers leadership to the most current follower, or steps down if no follower is responsive. */
+    CompletableFuture<Boolean> resignLeadership() {
+        RaftPeerId successor = listActiveFollowers(TRANSFER_TIMEOUT)
+                .filter(follower -> division.getRaftConf().getPeer(follower.getId()) != null)
+                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
+                .map(FollowerInfo::getId)
+                .orElse(null);
+        return requestTransfer(successor)
+                .thenCompose(succeeded -> succeeded ? CompletableFuture.completedFuture(true) : requestTransfer(null));
+    }
+
+    /** Tells Ratis the durable position, and purges what the retention settings allow. */
+    void purgeLog(LogRetention retention) throws IOException {
+        RaftLog log = division.getRaftLog();
+        LogPosition durable = driver.getDurablePosition();
+        if (durable.index() > stateMachine.getSnapshotPosition().index()) {
+            if (!log.contains(TermIndex.valueOf(durable.term(), durable.index()))) {
+                onFailure("the log does not contain the durable position " + durable);
+                return;
+            }
+            stateMachine.setSnapshotPosition(durable);
+            log.updateSnapshotIndex(durable.index());
+        }
+        long followerIndex = listActiveFollowers(LogRetention.FOLLOWER_TIMEOUT)
+                .mapToLong(follower -> follower.getNextIndex() - 2)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        // Ratis still reads the entries that it has not replayed since its restart.
+        long appliedIndex = division.getInfo().getLastAppliedIndex();
+        long purgeIndex = retention.findPurgeIndex(storage.listSegments(group), appliedIndex, followerIndex);
+        if (purgeIndex > durable.index()) {
+            driver.requestFlush();
+            purgeIndex = retention.findPurgeIndex(storage.listSegments(group), durable.index(), followerIndex);
+        }
+        if (purgeIndex >= 0) {
+            var _ = log.purge(purgeIndex);
+        }
+    }
+
+    @Override
+    public void onConfigurationApplied(LogEntryProto entry) {
+        storage.writeConfiguration(entry);
+        appliedMembers = listMembers(entry);
+    }
+
+    @Override
+    public CompletableFuture<TermIndex> onCheckpointNeeded(String leaderNode) {
+        return checkpointFetcher.fetchCheckpoint(this, leaderNode);
+    }
+
+    @Override
+    public void onFailure(String reason) {
+        failure = reason;
+    }
+
+    @Override
+    public void onStarted(FollowerInfo follower) {
+        followers.add(follower);
+    }
+
+    @Override
+    public void onStopped(FollowerInfo follower) {
+        followers.remove(follower);
+    }
+
+    @Override
+    public void onUnreadableEntry(RaftLogIOException cause) {
+        onFailure("cannot read the log: " + cause);
+    }
+
+    private boolean isResponsive(String node) {
+        return context.getTopology().findNode(node).isEmpty()
+                || context.endpoint().isResponsive(node);
+    }
+
+    private Stream<FollowerInfo> listActiveFollowers(Duration timeout) {
+        return followers.stream()
+                .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < timeout.toMillis());
+    }
+
+    private CompletableFuture<Boolean> requestTransfer(@Nullable RaftPeerId successor) {
+        return submitRequest(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                division.getMemberId().getGroupId(),
+                callId.incrementAndGet(),
+                successor,
+                TRANSFER_TIMEOUT.toMillis())));
+    }
+
+    /** Returns whether the request succeeded. Every caller treats all failures alike. */
+    private static CompletableFuture<Boolean> submitRequest(
+            IOSupplier<CompletableFuture<RaftClientReply>> request) {
+        try {
+            return request.get().handle((reply, _) -> reply != null && reply.isSuccess());
+        } catch (IOException | IllegalStateException e) {
+            return CompletableFuture.completedFuture(false);
+        }
+    }
+
+    private RaftPeer createPeer(MemberId id) {
+        NodeSpec node = context.getTopology().getNode(id.node());
+        String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
+        return RaftPeer.newBuilder().setId(id.toString()).setAddress(host + ":" + node.raftPort()).build();
+    }
+
+    static List<MemberId> listMembers(LogEntryProto configurationEntry) {
+        return listIds(LogProtoUtils.toRaftConfiguration(configurationEntry).getAllPeers());
+    }
+
+    private static List<MemberId> listIds(Collection<RaftPeer> peers) {
+        return peers.stream()
+                .map(peer -> peer.getId().toString())
+                .sorted()
+                .map(MemberId::parseId)
+                .toList();
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tidemark.home.consensus;
+
+import io.micrometer.core.instrument.Timer;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Calls the {@link ReplicatedStateMachine} as its contract promises, across restarts of the Ratis server. Thread-safe:
+ * its monitor serializes the calls, so no thread that holds a Ratis lock may wait for it.
+ */
+final class StateMachineDriver {
+    private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
+
+    private final ReplicatedStateMachine stateMachine;
+    private final Executor callbackExecutor;
+    private final Timer commitLatency;
+
+    /** Excludes the creation of a checkpoint from the replacement of the state. Taken before the monitor. */
+    private final Object checkpointLock = new Object();
+
+    private volatile LogPosition appliedPosition;
+    private volatile @Nullable LeaderTerm leaderTerm;
+    private volatile boolean suspended;
+    private volatile boolean closed;
+    private volatile long lastLedTerm;
+
+    StateMachineDriver(ReplicatedStateMachine stateMachine, Executor callbackExecutor, Timer commitLatency) {
+        this.stateMachine = stateMachine;
+        this.callbackExecutor = callbackExecutor;
+        this.commitLatency = commitLatency;
+        this.appliedPosition = stateMachine.getDurablePosition();
+    }
+
+    LogPosition getAppliedPosition() {
+        return appliedPosition;
+    }
+
+    LogPosition getDurablePosition() {
+        return stateMachine.getDurablePosition();
+    }
+
+    void requestFlush() {
+        stateMachine.requestFlush();
+    }
+
+    @Nullable
+    LeaderTerm getLeaderTerm() {
+        return leaderTerm;
+    }
+
+    long getLastLedTerm() {
+        return lastLedTerm;
+    }
+
+    /** Applies a committed entry; {@code appended} is false for the entries that Ratis writes itself. */
+    synchronized void applyEntry(LogPosition position, byte[] payload, boolean appended) {
+        LeaderTerm led = leaderTerm;
+        if (led != null && position.term() != led.getTerm()) {
+            led.endTerm();
+        }
+        deliverLeadershipLoss();
+        // A restarted server replays from the durable position, which may be behind the applied one.
+        if (position.index() <= appliedPosition.index() || !invoke(() -> stateMachine.applyEntry(position, payload))) {
+            return;
+        }
+        appliedPosition = position;
+        led = leaderTerm;
+        if (led != null && appended) {
+            LeaderTerm.Append append = led.removeCommitted();
+            commitLatency.record(System.nanoTime() - append.startNanos(), TimeUnit.NANOSECONDS);
+            append.result().complete(position.index());
+        }
+    }
+
+    /** Starts {@code term}, whose first entry has been applied. A term is led at most once. */
+    synchronized void startLeadership(long term) {
+        if (term > lastLedTerm && !suspended && !closed) {
+            leaderTerm = new LeaderTerm(term);
+lastLedTerm = term;
+            LOG.info("leading term {}", term);
+            invoke(() -> stateMachine.onLeadershipGained(term));
+        }
+    }
+
+    /** Does not block. */
+    void endLeadership(@Nullable LeaderTerm led) {
+        if (led != null) {
+            led.endTerm();
+            callbackExecutor.execute(this::deliverLeadershipLoss);
+        }
+    }
+
+    synchronized void deliverLeadershipLoss() {
+        LeaderTerm led = leaderTerm;
+        if (led != null && led.hasEnded()) {
+            leaderTerm = null;
+            LOG.info("no longer leading term {}", led.getTerm());
+            if (!closed) {
+                stateMachine.onLeadershipLost();
+            }
+            led.failAppends();
+        }
+    }
+
+    /** Stops applying entries until {@link #clearState}. Does not block. */
+    void suspendState() {
+        suspended = true;
+        endLeadership(leaderTerm);
+    }
+
+    void clearState() {
+        replaceState(() -> { stateMachine.clearState(); suspended = false; lastLedTerm = 0; });
+    }
+
+    void installCheckpoint(Path directory) {
+        replaceState(() -> stateMachine.installCheckpoint(directory));
+    }
+
+    /** Returns false if the state is unusable. */
+    boolean createCheckpoint(Path directory) {
+        synchronized (checkpointLock) {
+            if (suspended || closed) {
+                return false;
+            }
+            stateMachine.createCheckpoint(directory);
+            return true;
+        }
+    }
+
+    /** Waits for the running calls, and allows no more. */
+    void closeDriver() {
+        endLeadership(leaderTerm);
+        deliverLeadershipLoss();
+        replaceState(() -> closed = true);
+    }
+
+    private void replaceState(Runnable replacement) {
+        synchronized (checkpointLock) {
+            synchronized (this) {
+                replacement.run();
+                appliedPosition = stateMachine.getDurablePosition();
+            }
+        }
+    }
+
+    /** Ratis would swallow an exception and close the server, while a bug must stop the process. */
+    private boolean invoke(Runnable call) {
+        if (suspended || closed) {
+            return false;
+        }
+        try {
+            call.run();
+            return true;
+        } catch (RuntimeException | Error e) {
+            suspendState();
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
+            return false;
+        }
+    }
+}

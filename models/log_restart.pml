@@ -1,0 +1,266 @@
+/*
+ * The restart rule of a log node (LogRecovery and MemberGuard in dev.tidemark.home.consensus), on top of Raft.
+ *
+ * A restarted node cannot tell an old disk from a current one. It takes no part in Raft until every member has
+ * answered one round of status requests, and then obeys two floors: the highest term and the best log that it heard.
+ * A node that rejoins under a new member id is "retired": its old id never votes or acknowledges again. The
+ * membership change that admits the new id is standard Raft and is not modelled.
+ *
+ * Each leader appends one entry, so a log is identified by its last term. A request is delivered atomically; its
+ * response (a vote or an acknowledgement) stays with the requester and may be counted arbitrarily late.
+ *
+ * Checked: one leader per term; every later leader holds each committed entry; and from every reachable state, a
+ * leader can be elected once the faults stop.
+ *
+ * Parameters: N nodes, of which the first CANDIDATES may campaign; TERMS elections; RESTARTS restarts, of which at
+ * most LOSSES return an old disk or retire the node. The rule tolerates LOSSES <= (N - 1) / 2.
+ *
+ * Each flag removes one part of the rule:
+ *   NO_RECOVERY            a restarted node resumes at once, as in plain Raft
+ *   MAJORITY_ROUND         a majority that is not recovering completes a round in place of every member
+ *   NO_VOTE_TERM_FLOOR     it votes at or below the highest term heard
+ *   NO_APPEND_TERM_FLOOR   it acknowledges a leader below the highest term heard
+ *   NO_VOTE_LOG_FLOOR      it votes for a log that is behind the best heard
+ *   NO_CAMPAIGN_LOG_FLOOR  it campaigns while its own log is behind the best heard
+ *   NO_FLOOR_REFRESH       later rounds do not lower the log floor
+ *   SILENT_RECOVERING      a recovering node does not answer
+ *   SILENT_RETIRED         a retired node does not answer
+ *   NONMEMBER_LOG          the log of a retired node counts toward the log floor
+ */
+#ifndef N
+#define N 3
+#endif
+#ifndef CANDIDATES
+#define CANDIDATES N
+#endif
+#ifndef TERMS
+#define TERMS 2
+#endif
+#ifndef RESTARTS
+#define RESTARTS 3
+#endif
+#ifndef LOSSES
+#define LOSSES 1
+#endif
+
+#define BIT(i) (1 << (i))
+#define EVERY_NODE (BIT(N) - 1)
+#define COUNT(m) (((m) & 1) + ((m) >> 1 & 1) + ((m) >> 2 & 1) + ((m) >> 3 & 1) + ((m) >> 4 & 1))
+#define IS_MAJORITY(m) (2 * COUNT(m) > N)
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
+
+#define FOLLOWER 0
+#define CANDIDATE 1
+#define LEADER 2
+#define RECOVERING 3
+#define RETIRED 4
+#define IS_VOTING(n) (role[n] <= LEADER)
+
+/* On disk. */
+byte term[N], last_term[N];
+bool voted[N];
+
+/* In memory. responses holds a candidate's votes or a leader's acknowledgements, its own sync included. */
+byte role[N], responses[N], term_floor[N], log_floor[N];
+byte heard[N], heard_voting[N], best_heard[N];
+
+/* History, as sets of terms: the entries of each leader's log, and the committed entries. */
+byte entries[TERMS + 1], previous_term[TERMS + 1], committed;
+byte restart_count, loss_count;
+hidden byte i, j, best, supporters, electable, floor[N];
+
+#ifdef NO_VOTE_TERM_FLOOR
+#define TERM_FLOOR_ALLOWS_VOTE(n, t) true
+#else
+#define TERM_FLOOR_ALLOWS_VOTE(n, t) ((t) > term_floor[n])
+#endif
+#ifdef NO_APPEND_TERM_FLOOR
+#define TERM_FLOOR_ALLOWS_APPEND(n, t) true
+#else
+#define TERM_FLOOR_ALLOWS_APPEND(n, t) ((t) >= term_floor[n])
+#endif
+#ifdef NO_VOTE_LOG_FLOOR
+#define LOG_FLOOR_ALLOWS_VOTE(n, c) true
+#else
+#define LOG_FLOOR_ALLOWS_VOTE(n, c) (last_term[c] >= log_floor[n])
+#endif
+#ifdef NO_CAMPAIGN_LOG_FLOOR
+#define LOG_FLOOR_ALLOWS_CAMPAIGN(n) true
+#else
+#define LOG_FLOOR_ALLOWS_CAMPAIGN(n) (last_term[n] >= log_floor[n])
+#endif
+#ifdef NO_FLOOR_REFRESH
+#define REFRESHES(n) false
+#else
+#define REFRESHES(n) (IS_VOTING(n) && last_term[n] < log_floor[n])
+#endif
+#if defined(SILENT_RECOVERING)
+#define ANSWERS(n) (role[n] != RECOVERING)
+#elif defined(SILENT_RETIRED)
+#define ANSWERS(n) (role[n] != RETIRED)
+#else
+#define ANSWERS(n) true
+#endif
+#ifdef NONMEMBER_LOG
+#define REPORTED_LOG(n) last_term[n]
+#define RECEIVES_ENTRIES(n) (role[n] == RETIRED)
+#else
+#define REPORTED_LOG(n) (role[n] == RETIRED -> 0 : last_term[n])
+#define RECEIVES_ENTRIES(n) false
+#endif
+#ifdef MAJORITY_ROUND
+#define IS_ROUND_COMPLETE(n) ((heard[n] | BIT(n)) == EVERY_NODE || IS_MAJORITY(heard_voting[n]))
+#else
+#define IS_ROUND_COMPLETE(n) ((heard[n] | BIT(n)) == EVERY_NODE)
+#endif
+
+inline follow(n, t) {
+  if
+  :: t > term[n] -> term[n] = t; voted[n] = false
+  :: else
+  fi;
+  role[n] = FOLLOWER;
+  responses[n] = 0
+}
+
+inline clear_round(n) {
+  heard[n] = 0; heard_voting[n] = 0; best_heard[n] = 0
+}
+
+/* A leader replicates its entry before its own sync, so a power loss may drop it. */
+inline restart(n) {
+  restart_count++;
+  if
+  :: role[n] == LEADER && !(responses[n] & BIT(n)) -> last_term[n] = previous_term[term[n]]
+  :: else
+  fi;
+  responses[n] = 0; term_floor[n] = 0; log_floor[n] = 0;
+  clear_round(n);
+#ifdef NO_RECOVERY
+  role[n] = FOLLOWER
+#else
+  role[n] = RECOVERING
+#endif
+}
+
+/* The steps that node n takes alone. */
+proctype Node(byte n) {
+  do
+  :: d_step {
+       n < CANDIDATES && role[n] <= CANDIDATE && MAX(term[n], term_floor[n]) < TERMS && LOG_FLOOR_ALLOWS_CAMPAIGN(n) ->
+       term[n] = MAX(term[n], term_floor[n]) + 1;
+       voted[n] = true; role[n] = CANDIDATE; responses[n] = BIT(n)
+     }
+  :: d_step {
+       role[n] == CANDIDATE && IS_MAJORITY(responses[n]) ->
+       assert(entries[term[n]] == 0);
+       entries[term[n]] = entries[last_term[n]] | BIT(term[n]);
+       assert((committed & (BIT(term[n]) - 1) & ~entries[term[n]]) == 0);
+       previous_term[term[n]] = last_term[n];
+       last_term[n] = term[n]; role[n] = LEADER; responses[n] = 0
+     }
+  :: d_step { role[n] == LEADER && !(responses[n] & BIT(n)) -> responses[n] = responses[n] | BIT(n) }
+  :: d_step {
+       role[n] == LEADER && (responses[n] & BIT(n)) && IS_MAJORITY(responses[n]) ->
+       committed = committed | entries[term[n]];
+       for (i : term[n] + 1 .. TERMS) { assert(entries[i] == 0 || (entries[i] & BIT(term[n]))) }
+       skip
+     }
+  :: d_step { restart_count < RESTARTS && role[n] != RETIRED -> restart(n) }
+  :: atomic {
+       restart_count < RESTARTS && loss_count < LOSSES && role[n] != RETIRED ->
+       loss_count++;
+       restart(n);
+       voted[n] = false;
+       if
+       :: role[n] = RETIRED; term[n] = 0; last_term[n] = 0
+       :: do
+          :: last_term[n] > 0 -> last_term[n] = previous_term[last_term[n]]
+          :: term[n] > last_term[n] -> term[n]--
+          :: break
+          od
+       fi
+     }
+  :: d_step {
+       (role[n] == RECOVERING || REFRESHES(n)) && IS_ROUND_COMPLETE(n) ->
+       if
+       :: role[n] == RECOVERING ->
+          term_floor[n] = MAX(term_floor[n], term[n]);
+          log_floor[n] = MAX(best_heard[n], last_term[n]);
+          role[n] = FOLLOWER
+       :: else -> log_floor[n] = MIN(log_floor[n], best_heard[n])
+       fi;
+       clear_round(n)
+     }
+  od
+}
+
+/* The requests from node n to node p. */
+proctype Link(byte n; byte p) {
+  do
+  :: d_step {
+       role[n] == CANDIDATE && IS_VOTING(p) && (term[n] > term[p] || (term[n] == term[p] && !voted[p])) &&
+           TERM_FLOOR_ALLOWS_VOTE(p, term[n]) && LOG_FLOOR_ALLOWS_VOTE(p, n) ->
+       follow(p, term[n]);
+       if
+       :: last_term[n] >= last_term[p] -> voted[p] = true; responses[n] = responses[n] | BIT(p)
+       :: else
+       fi
+     }
+  :: d_step {
+       role[n] == LEADER && IS_VOTING(p) && term[n] >= term[p] && TERM_FLOOR_ALLOWS_APPEND(p, term[n]) ->
+       follow(p, term[n]);
+       last_term[p] = last_term[n];
+       responses[n] = responses[n] | BIT(p)
+     }
+  :: d_step { role[n] == LEADER && RECEIVES_ENTRIES(p) -> last_term[p] = last_term[n] }
+  :: d_step {
+       (role[n] == RECOVERING || REFRESHES(n)) && !(heard[n] & BIT(p)) && ANSWERS(p) ->
+       heard[n] = heard[n] | BIT(p);
+       best_heard[n] = MAX(best_heard[n], REPORTED_LOG(p));
+#ifdef MAJORITY_ROUND
+       heard_voting[n] = heard_voting[n] | (IS_VOTING(p) -> BIT(p) : 0);
+#endif
+       term_floor[n] = (role[n] == RECOVERING -> MAX(term_floor[n], term[p]) : term_floor[n])
+     }
+  od
+}
+
+/* Progress: without further faults, every node completes its rounds, and some node then wins a new term. */
+proctype Progress() {
+  do
+  :: d_step {
+       best = 0;
+       for (i : 0 .. N - 1) { best = MAX(best, REPORTED_LOG(i)) }
+       for (i : 0 .. N - 1) {
+         for (j : 0 .. N - 1) { assert(role[i] != RECOVERING || i == j || ANSWERS(j)) }
+         floor[i] = (role[i] == RECOVERING -> best : (REFRESHES(i) -> MIN(log_floor[i], best) : log_floor[i]))
+       }
+       electable = false;
+       for (i : 0 .. N - 1) {
+         supporters = 0;
+         for (j : 0 .. N - 1) {
+           supporters = supporters | (role[j] != RETIRED && last_term[i] >= MAX(last_term[j], floor[j]) -> BIT(j) : 0)
+         }
+         electable = electable || ((supporters & BIT(i)) && IS_MAJORITY(supporters))
+       }
+       assert(electable)
+     }
+  od
+}
+
+init {
+  atomic {
+    for (i : 0 .. N - 1) {
+      run Node(i);
+      for (j : 0 .. N - 1) {
+        if
+        :: i != j -> run Link(i, j)
+        :: else
+        fi
+      }
+    }
+    run Progress()
+  }
+}
