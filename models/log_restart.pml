@@ -65,7 +65,7 @@ bool voted[N];
 byte role[N], responses[N], term_floor[N], log_floor[N];
 byte heard[N], heard_voting[N], best_heard[N];
 
-/* History, as sets of terms: the entries of each leader's log, and the committed entries. */
+/* History, as sets of terms: the entries of each leader's log, and the terms that committed their entry. */
 byte entries[TERMS + 1], previous_term[TERMS + 1], committed;
 byte restart_count, loss_count;
 hidden byte i, j, best, supporters, electable, floor[N];
@@ -163,7 +163,7 @@ proctype Node(byte n) {
   :: d_step { role[n] == LEADER && !(responses[n] & BIT(n)) -> responses[n] = responses[n] | BIT(n) }
   :: d_step {
        role[n] == LEADER && (responses[n] & BIT(n)) && IS_MAJORITY(responses[n]) ->
-       committed = committed | entries[term[n]];
+       committed = committed | BIT(term[n]);
        for (i : term[n] + 1 .. TERMS) { assert(entries[i] == 0 || (entries[i] & BIT(term[n]))) }
        skip
      }

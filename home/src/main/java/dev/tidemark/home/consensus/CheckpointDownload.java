@@ -38,7 +38,8 @@ record CheckpointDownload(Endpoint endpoint, Address source, BooleanSupplier isC
         Files.createDirectories(directory);
         Manifest manifest = callSource(new CreateLogCheckpoint(groupId), CREATE_TIMEOUT);
         try {
-            long byteCount = manifest.files().stream().mapToLong(FileEntry::byteCount).sum();
+            long byteCount =
+                    manifest.files().stream().mapToLong(FileEntry::byteCount).sum();
             long usableBytes = Files.getFileStore(directory).getUsableSpace();
             if (byteCount > usableBytes) {
                 throw new IOException("the checkpoint has " + byteCount + " bytes, but the disk of " + directory

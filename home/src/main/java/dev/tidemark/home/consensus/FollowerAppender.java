@@ -70,7 +70,9 @@ final class FollowerAppender extends GrpcLogAppender {
     @Override
     public @Nullable TermIndex shouldNotifyToInstallSnapshot() {
         TermIndex first = super.shouldNotifyToInstallSnapshot();
-        return first == null || first.getIndex() == 0 ? first : TermIndex.valueOf(first.getTerm(), first.getIndex() + 1);
+        return first == null || first.getIndex() == 0
+                ? first
+                : TermIndex.valueOf(first.getTerm(), first.getIndex() + 1);
     }
 
     /** Also sends a new commit index at once when no entry carries it, so that followers apply without delay. */

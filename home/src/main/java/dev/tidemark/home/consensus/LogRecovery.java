@@ -87,7 +87,8 @@ final class LogRecovery {
             return;
         }
         round.findAnswer(context.node().name()).ifPresent(own -> {
-            if (own.identity().group() == null) { decideAsEmpty(own, round);
+            if (own.identity().group() == null) {
+                decideAsEmpty(own, round);
             } else {
                 decideAsMember(own, round);
             }
@@ -122,7 +123,8 @@ final class LogRecovery {
             List<MemberId> founders = logNodes.stream()
                     .map(node -> round.findAnswer(node).orElseThrow().identity().id())
                     .toList();
-            foundGroup(new Group(new UUID(context.random().nextLong(), context.random().nextLong()), founders));
+            foundGroup(new Group(
+                    new UUID(context.random().nextLong(), context.random().nextLong()), founders));
         } else {
             warnPeriodically("is empty, and cannot start a new cluster before " + silentNodes + " report empty");
         }
@@ -142,7 +144,8 @@ final class LogRecovery {
         List<MemberStatus> answers =
                 round.answers().stream().filter(own::sharesGroupWith).toList();
         MemberStatus best = answers.stream()
-                .max(Comparator.comparing((MemberStatus answer) -> !answer.members().isEmpty())
+                .max(Comparator.comparing(
+                                (MemberStatus answer) -> !answer.members().isEmpty())
                         .thenComparing(MemberStatus::lastPosition))
                 .orElseThrow();
         List<String> memberNodes = best.listMemberNodes();
@@ -170,7 +173,8 @@ final class LogRecovery {
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         if (floors == null) {
-            long highestTerm = answers.stream().mapToLong(MemberStatus::term).max().orElseThrow();
+            long highestTerm =
+                    answers.stream().mapToLong(MemberStatus::term).max().orElseThrow();
             floors = new Floors(Math.max(highestTerm, bestLog.term()), bestLog);
         } else if (bestLog.compareTo(floors.log()) < 0) {
             // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any

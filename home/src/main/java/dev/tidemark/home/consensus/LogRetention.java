@@ -29,7 +29,8 @@ record LogRetention(long byteCount, long maxByteCount, long maxEntryCount) {
      */
     long findPurgeIndex(List<LogSegmentFile> segments, long maxIndex, long followerIndex) {
         return Math.max(
-                LogSegmentFile.findPurgeIndex(segments, Math.min(maxIndex, followerIndex), byteCount, maxEntryCount / 8),
+                LogSegmentFile.findPurgeIndex(
+                        segments, Math.min(maxIndex, followerIndex), byteCount, maxEntryCount / 8),
                 LogSegmentFile.findPurgeIndex(segments, maxIndex, maxByteCount, maxEntryCount));
     }
 }

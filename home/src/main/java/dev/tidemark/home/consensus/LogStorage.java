@@ -100,7 +100,8 @@ final class LogStorage {
             verifyMetadata(metadataFile);
         } else {
             // Ratis formats only an empty directory, and would delete the configuration that is restored below.
-            new FileDisk(segmentDirectory).replaceFile("raft-meta", "term=0\nvotedFor=\n".getBytes(StandardCharsets.UTF_8));
+            new FileDisk(segmentDirectory)
+                    .replaceFile("raft-meta", "term=0\nvotedFor=\n".getBytes(StandardCharsets.UTF_8));
         }
         LogSegmentFile.alignSegments(listSegments(group), durablePosition);
 
@@ -114,7 +115,9 @@ final class LogStorage {
             throw new CorruptFileException(
                     configurationFile.disk().describeFile(configurationFile.name()), "the file is missing");
         }
-        for (Path parent = segmentDirectory; parent.startsWith(directory); parent = parent.resolve("..").normalize()) {
+        for (Path parent = segmentDirectory;
+                parent.startsWith(directory);
+                parent = parent.resolve("..").normalize()) {
             IOUtils.fsync(parent, true);
         }
     }
@@ -138,7 +141,7 @@ final class LogStorage {
                 throw new CorruptFileException(file.toString(), e.toString());
             }
         }
-        if ( !metadata.getProperty("term", "").matches("\\d{1,18}") || !metadata.containsKey("votedFor")) {
+        if (!metadata.getProperty("term", "").matches("\\d{1,18}") || !metadata.containsKey("votedFor")) {
             throw new CorruptFileException(file.toString(), "expected the properties term and votedFor");
         }
     }

@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemberGuard {
     private final RaftPeerId peerId;
-private final RaftGroupId groupId;
+    private final RaftGroupId groupId;
     private volatile @Nullable Floors floors;
     private volatile CompletableFuture<?> previousAppends = CompletableFuture.completedFuture(null);
 
-    MemberGuard(RaftPeerId peerId, RaftGroupId groupId) { this.peerId = peerId; this.groupId = groupId;
+    MemberGuard(RaftPeerId peerId, RaftGroupId groupId) {
+        this.peerId = peerId;
+        this.groupId = groupId;
     }
 
     void admitMember(Floors newFloors) {
@@ -52,7 +54,8 @@ private final RaftGroupId groupId;
 
     /** Ratis ignores the addressee, so a leader would count a new member's replies for the id that it replaces. */
     Floors checkAddressee(RaftRpcRequestProto request) throws IOException {
-        if (!request.getReplyId().equals(peerId.toByteString()) || !request.getRaftGroupId().getId().equals(groupId.toByteString())) {
+        if (!request.getReplyId().equals(peerId.toByteString())
+                || !request.getRaftGroupId().getId().equals(groupId.toByteString())) {
             throw new ServerNotReadyException(
                     peerId + " received a request for " + request.getReplyId().toStringUtf8());
         }

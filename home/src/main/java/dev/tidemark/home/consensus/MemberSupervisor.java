@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +104,9 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     void closeMember() {
         findMember().ifPresent(leaderDuties::transferLeadership);
-        closed = true; stopRecovery(); stopServer();
+        closed = true;
+        stopRecovery();
+        stopServer();
     }
 
     @Override
@@ -254,7 +255,9 @@ final class MemberSupervisor implements LogRecovery.Listener {
             try {
                 LOG.info("copying a checkpoint from [{}]", sourceNode);
                 long byteCount = download.copyCheckpoint(group.id(), getDownloadDirectory());
-                context.metrics().counter("tidemark.raft.checkpoint.received.bytes").increment((double) byteCount);
+                context.metrics()
+                        .counter("tidemark.raft.checkpoint.received.bytes")
+                        .increment((double) byteCount);
                 context.loop().execute(() -> runStep(() -> installCheckpoint(requester)));
             } catch (IOException e) {
                 LOG.warn("cannot copy a checkpoint from [{}]: {}", sourceNode, e.getMessage());

@@ -15,14 +15,14 @@ final class MembershipPlanner {
             MemberIdentity leader, List<MemberId> members, List<String> logNodes, StatusRound round) {
         Stream<List<MemberId>> admissions = logNodes.stream()
                 .flatMap(node -> round.findAnswer(node).stream())
-                .filter(answer -> Objects.equals(answer.identity().group(), leader.group()) && answer.activity() != Activity.INACTIVE)
+                .filter(answer -> Objects.equals(answer.identity().group(), leader.group())
+                        && answer.activity() != Activity.INACTIVE)
                 .map(answer -> answer.identity().id())
                 .filter(id -> !members.contains(id))
                 .map(id -> Stream.concat(removeNode(members, id.node()).stream(), Stream.of(id))
                         .toList());
-        Stream<List<MemberId>> removals = members.stream()
-                .filter(id -> !logNodes.contains(id.node()))
-                .map(id -> removeNode(members, id.node()));
+        Stream<List<MemberId>> removals =
+                members.stream().filter(id -> !logNodes.contains(id.node())).map(id -> removeNode(members, id.node()));
         return Stream.concat(admissions, removals)
                 .filter(round::hasActiveMajority)
                 .findFirst();

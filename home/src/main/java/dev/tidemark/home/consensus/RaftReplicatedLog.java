@@ -63,7 +63,10 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         RaftReplicatedLog log = new RaftReplicatedLog(context, storage, stateMachine);
         context.endpoint().onRequest(MemberStatusRequest.class, log.statusLoop, (_, _) -> log.reportStatus());
         new CheckpointSource(
-                        storage.getCheckpointDirectory().resolve("outgoing"), log.uploadLoop, log.driver, log::isMemberOf)
+                        storage.getCheckpointDirectory().resolve("outgoing"),
+                        log.uploadLoop,
+                        log.driver,
+                        log::isMemberOf)
                 .startServing(context.endpoint());
         log.registerGauges(context.metrics());
         log.supervisorLoop.execute(log.supervisor::startSupervision);
@@ -137,7 +140,9 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                         "tidemark.raft.term",
                         () -> supervisor.findMember().map(RatisMember::getTerm).orElse(0L))
                 .register(metrics);
-        Gauge.builder("tidemark.raft.applied.index", () -> driver.getAppliedPosition().index())
+        Gauge.builder(
+                        "tidemark.raft.applied.index",
+                        () -> driver.getAppliedPosition().index())
                 .register(metrics);
         Gauge.builder("tidemark.raft.leader", () -> driver.getLeaderTerm() == null ? 0 : 1)
                 .register(metrics);

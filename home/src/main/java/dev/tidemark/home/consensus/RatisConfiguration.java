@@ -36,7 +36,8 @@ final class RatisConfiguration {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
         configureNetwork(properties, node);
-        configureTimeouts(properties, settings.get(ConsensusSettings.ELECTION_TIMEOUT).toMillis());
+        configureTimeouts(
+                properties, settings.get(ConsensusSettings.ELECTION_TIMEOUT).toMillis());
         configureLog(properties, settings.get(ConsensusSettings.RETENTION_BYTES));
         return properties;
     }

@@ -104,8 +104,8 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .setStateMachine(stateMachine)
                 .setProperties(RatisConfiguration.createProperties(
                         context.node(), context.settings(), storage.getRatisDirectory()))
-                .setParameters(RatisConfiguration.createParameters(
-                        new GuardedRpcType.Hooks(guard, this::isResponsive, this)))
+                .setParameters(
+                        RatisConfiguration.createParameters(new GuardedRpcType.Hooks(guard, this::isResponsive, this)))
                 .build();
         division = server.getDivision(groupId);
     }
@@ -194,7 +194,10 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
     CompletableFuture<Boolean> changeMembers(List<MemberId> members) {
         // A node that has left the topology keeps its address until its removal is committed.
-        List<RaftPeer> peers = members.stream().map(id -> Objects.requireNonNullElseGet(division.getRaftConf().getPeer(RaftPeerId.valueOf(id.toString())), () -> createPeer(id))).toList();
+        List<RaftPeer> peers = members.stream()
+                .map(id -> Objects.requireNonNullElseGet(
+                        division.getRaftConf().getPeer(RaftPeerId.valueOf(id.toString())), () -> createPeer(id)))
+                .toList();
         return submitRequest(() -> server.setConfigurationAsync(new SetConfigurationRequest(
                 clientId, server.getId(), division.getMemberId().getGroupId(), callId.incrementAndGet(), peers)));
     }
@@ -290,8 +293,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     }
 
     /** Returns whether the request succeeded. Every caller treats all failures alike. */
-    private static CompletableFuture<Boolean> submitRequest(
-            IOSupplier<CompletableFuture<RaftClientReply>> request) {
+    private static CompletableFuture<Boolean> submitRequest(IOSupplier<CompletableFuture<RaftClientReply>> request) {
         try {
             return request.get().handle((reply, _) -> reply != null && reply.isSuccess());
         } catch (IOException | IllegalStateException e) {
@@ -302,7 +304,10 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     private RaftPeer createPeer(MemberId id) {
         NodeSpec node = context.getTopology().getNode(id.node());
         String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
-        return RaftPeer.newBuilder().setId(id.toString()).setAddress(host + ":" + node.raftPort()).build();
+        return RaftPeer.newBuilder()
+                .setId(id.toString())
+                .setAddress(host + ":" + node.raftPort())
+                .build();
     }
 
     static List<MemberId> listMembers(LogEntryProto configurationEntry) {

@@ -70,7 +70,8 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Runs under the server's lock, so the term cannot change before the entry is in the log. */
     @Override
     public TransactionContext preAppendTransaction(TransactionContext transaction) throws IOException {
-        LeaderTerm.Append append = ((AppendMessage) transaction.getClientRequest().getMessage()).append();
+        LeaderTerm.Append append =
+                ((AppendMessage) transaction.getClientRequest().getMessage()).append();
         if (!append.owner().admitToLog(append, getInfo().getCurrentTerm())) {
             throw new StateMachineException(
                     "leadership of term " + append.owner().getTerm() + " ended", false);

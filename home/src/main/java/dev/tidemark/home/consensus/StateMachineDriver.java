@@ -80,7 +80,7 @@ final class StateMachineDriver {
     synchronized void startLeadership(long term) {
         if (term > lastLedTerm && !suspended && !closed) {
             leaderTerm = new LeaderTerm(term);
-lastLedTerm = term;
+            lastLedTerm = term;
             LOG.info("leading term {}", term);
             invoke(() -> stateMachine.onLeadershipGained(term));
         }
@@ -113,7 +113,11 @@ lastLedTerm = term;
     }
 
     void clearState() {
-        replaceState(() -> { stateMachine.clearState(); suspended = false; lastLedTerm = 0; });
+        replaceState(() -> {
+            stateMachine.clearState();
+            suspended = false;
+            lastLedTerm = 0;
+        });
     }
 
     void installCheckpoint(Path directory) {

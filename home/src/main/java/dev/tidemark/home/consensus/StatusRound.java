@@ -19,7 +19,8 @@ record StatusRound(List<MemberStatus> answers) {
     /** Completes when each of {@code nodes} has answered, failed or timed out. */
     static CompletableFuture<StatusRound> pollNodes(Endpoint endpoint, Collection<String> nodes) {
         List<CompletableFuture<Optional<MemberStatus>>> calls = nodes.stream()
-                .map(node -> endpoint.call(new Address(node, Role.LOG), Lane.CONTROL, new MemberStatusRequest(), TIMEOUT)
+                .map(node -> endpoint.call(
+                                new Address(node, Role.LOG), Lane.CONTROL, new MemberStatusRequest(), TIMEOUT)
                         .handle((status, _) -> Optional.ofNullable(status)))
                 .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))

@@ -1,0 +1,86 @@
+package dev.tidemark.home.consensus;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A loopback proxy in front of one node's Raft port. It holds back the bytes of the senders that are blocked. */
+final class RaftPortProxy implements Closeable {
+    /** The first member id on a connection is its sender's. */
+    private static final Pattern MEMBER_ID = Pattern.compile("(log\\d)_\\p{XDigit}{16}");
+
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final Predicate<String> isBlocked;
+    private volatile int targetPort;
+
+    RaftPortProxy(Predicate<String> isBlocked) throws IOException {
+        this.isBlocked = isBlocked;
+        Thread.ofPlatform().daemon().start(this::acceptConnections);
+    }
+
+    int getPort() {
+        return listener.getLocalPort();
+    }
+
+    /** Sets the node's port, or 0 to refuse connections. */
+    void setTargetPort(int port) {
+        targetPort = port;
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+    }
+
+    private void acceptConnections() {
+        try {
+            while (true) {
+                Socket client = listener.accept();
+                Thread.ofPlatform().daemon().start(() -> serveConnection(client));
+            }
+        } catch (IOException _) {
+            // The listener is closed.
+        }
+    }
+
+    private void serveConnection(Socket client) {
+        try (client;
+                Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+            AtomicReference<String> sender = new AtomicReference<>("");
+            Thread.ofPlatform().daemon().start(() -> copyBytes(server, client, sender));
+            copyBytes(client, server, sender);
+        } catch (IOException _) {
+            // The node is down, which the closed connection tells the client.
+        }
+    }
+
+    private void copyBytes(Socket source, Socket destination, AtomicReference<String> sender) {
+        byte[] buffer = new byte[65536];
+        try (source;
+                destination) {
+            destination.setTcpNoDelay(true);
+            for (int length; (length = source.getInputStream().read(buffer)) > 0; ) {
+                if ("".equals(sender.get())) {
+                    Matcher id = MEMBER_ID.matcher(new String(buffer, 0, length, StandardCharsets.ISO_8859_1));
+                    sender.compareAndSet("", id.find() ? id.group(1) : "");
+                }
+                while (isBlocked.test(sender.get()) && !listener.isClosed()) {
+                    if (targetPort == 0) {
+                        return;
+                    }
+                    Thread.sleep(10);
+                }
+                destination.getOutputStream().write(buffer, 0, length);
+            }
+        } catch (IOException | InterruptedException _) {
+            // One side has closed the connection.
+        }
+    }
+}

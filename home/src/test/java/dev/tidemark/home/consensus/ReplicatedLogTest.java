@@ -1,0 +1,128 @@
+package dev.tidemark.home.consensus;
+
+import static dev.tidemark.home.consensus.LogCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.home.consensus.LogCluster.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The contract of {@link ReplicatedLog}, on intact disks. */
+@Execution(ExecutionMode.CONCURRENT)
+class ReplicatedLogTest {
+    @Test
+    void appliesPipelinedAppendsInOrderOnEveryNode(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(2000, 600);
+            cluster.writeValues(1, ReplicatedLog.MAX_PAYLOAD_BYTES);
+            cluster.assertConverged();
+
+            Node follower = cluster.getNode(cluster.listFollowers().getFirst());
+            await().until(() ->
+                    follower.log().findLeader().equals(cluster.findLeader().map(Node::name)));
+            assertFails(cluster.appendValue(follower, cluster.awaitLeader().state().ledTerm, 8), false);
+            assertThatThrownBy(() -> cluster.appendValue(follower, 1, ReplicatedLog.MAX_PAYLOAD_BYTES + 1))
+                    .hasMessageContaining("expected at most 16777216");
+
+            cluster.killAll();
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void failsTheBarrierAndAppendsOfADeposedLeader(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            Node deposed = cluster.awaitLeader();
+            long term = deposed.state().ledTerm;
+
+            cluster.isolateNode(deposed.name());
+            CompletableFuture<Long> append = cluster.appendValue(deposed, term, 8);
+            CompletableFuture<Long> barrier = deposed.log().commitBarrier(term);
+            cluster.writeValues(10, 8);
+            cluster.healPartition();
+
+            assertFails(append, true);
+            assertFails(barrier, true);
+            assertFails(deposed.log().commitBarrier(term), false);
+            assertFails(cluster.awaitLeader().log().commitBarrier(term), false);
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void resignsWhenTheCallerExceedsThePendingLimitAndCommitsOnlyAPrefix(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            Node leader = cluster.awaitLeader();
+            long term = leader.state().ledTerm;
+            List<CompletableFuture<Long>> appends = new ArrayList<>();
+            // Holding the state machine's monitor stops the leader from applying, so no append completes.
+            synchronized (leader.state()) {
+                for (int i = 0; i <= RatisConfiguration.MAX_PENDING_ENTRIES; i++) {
+                    appends.add(cluster.appendValue(leader, term, 8));
+                }
+            }
+            assertFails(appends.getLast(), false);
+            await().until(() -> appends.stream().allMatch(CompletableFuture::isDone));
+            cluster.assertConverged();
+
+            List<Long> values = leader.state().listValues().stream()
+                    .filter(value -> value <= appends.size())
+                    .toList();
+            assertThat(values.isEmpty() ? 0 : values.getLast()).isEqualTo(values.size());
+            assertThat(cluster.awaitLeader().state().ledTerm).isGreaterThan(term);
+        }
+    }
+
+    @Test
+    void transfersLeadershipOnClose(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.assertConverged();
+            Node leader = cluster.awaitLeader();
+            long term = leader.state().ledTerm;
+            CompletableFuture<Long> append = cluster.appendValue(leader, term, 8);
+
+            cluster.stopNode(leader.name());
+
+            assertThat(append).isCompleted();
+            assertThat(cluster.listNodes())
+                    .anyMatch(node -> cluster.getStatus(node.name()).term() > term);
+            assertThat(leader.log().findLeader()).isEqualTo(Optional.empty());
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void runsAsASingleNode(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1)) {
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            cluster.stopNode("log0");
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+
+    private static void assertFails(CompletableFuture<Long> append, boolean possiblyCommitted) {
+        assertThatThrownBy(() -> append.get(60, TimeUnit.SECONDS))
+                .cause()
+                .isInstanceOfSatisfying(
+                        LeadershipLostException.class,
+                        failure -> assertThat(failure.isPossiblyCommitted()).isEqualTo(possiblyCommitted));
+    }
+}
