@@ -106,13 +106,14 @@ public final class Proposer {
 
     /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */
     public void proposeDocument(DocumentRecord record, int recordBytes, double cost) {
-        if (open.recordBytes >= FULL_BATCH_BYTES) {
-            sealProposal(isTickDue());
-        }
         addRecord(record);
         open.recordBytes += recordBytes;
         open.cost += cost;
-        scheduleSeal(sealNanos + batchInterval.toNanos());
+        if (open.recordBytes >= FULL_BATCH_BYTES) {
+            sealProposal(isTickDue());
+        } else {
+            scheduleSeal(sealNanos + batchInterval.toNanos());
+        }
     }
 
     /** Proposes {@code next}, which must have the position {@link #getNextSeqNo}, in a batch of its own with a tick. */

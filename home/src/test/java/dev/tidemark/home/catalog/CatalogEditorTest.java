@@ -1,0 +1,83 @@
+package dev.tidemark.home.catalog;
+
+import static dev.tidemark.home.TestTopology.TOPOLOGY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Layout;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CatalogEditorTest {
+    private static final Layout SINGLE_COPY = new Layout(1, 0, false, "{}", "{}");
+
+    @Property
+    void placesCopiesEvenlyOnDistinctNodes(
+            @ForAll @IntRange(min = 1, max = 20) int shardCount, @ForAll @IntRange(max = 4) int replicaCount) {
+        Catalog catalog = new CatalogEditor(Catalog.createEmpty(TOPOLOGY), 1, Map.of("us", 0))
+                .createIndex("items", new Layout(shardCount, replicaCount, false, "{}", "{}"));
+
+        Map<String, List<List<String>>> placement =
+                catalog.getIndex("items").getTargetGeneration().placement();
+        int copyCount = Math.min(replicaCount + 1, 3);
+        assertThat(placement.get("us")).hasSize(shardCount).allMatch(nodes -> nodes.size() == 1);
+        assertThat(placement.get("eu"))
+                .hasSize(shardCount)
+                .allSatisfy(nodes -> assertThat(nodes).hasSize(copyCount).doesNotHaveDuplicates());
+        List<String> copies = placement.get("eu").stream().flatMap(List::stream).toList();
+        for (String node : List.of("eu-1", "eu-2", "eu-3")) {
+            assertThat(Collections.frequency(copies, node)).isBetween(copies.size() / 3, Math.ceilDiv(copies.size(), 3));
+        }
+    }
+
+    @Test
+    void spreadsSmallIndexesOverTheNodes() {
+        Catalog catalog = Catalog.createEmpty(TOPOLOGY);
+        for (String name : List.of("a", "b", "c")) {
+            catalog = createEditor(catalog).createIndex(name, SINGLE_COPY);
+        }
+        assertThat(catalog.indexes())
+                .flatMap(index -> index.getTargetGeneration().listReplicaNodes("eu", 0))
+                .containsExactlyInAnyOrder("eu-1", "eu-2", "eu-3");
+    }
+
+    @Test
+    void identifiesRecreatedIndexByNewId() {
+        Catalog created = createEditor(Catalog.createEmpty(TOPOLOGY)).createIndex("items", SINGLE_COPY);
+        assertThatThrownBy(() -> createEditor(created).createIndex("items", SINGLE_COPY))
+                .hasMessageContaining("already exists");
+
+        Catalog recreated =
+                createEditor(createEditor(created).deleteIndex("items")).createIndex("items", SINGLE_COPY);
+        assertThat(recreated.getIndex("items").id()).isEqualTo(recreated.seqNo()).isGreaterThan(created.seqNo());
+    }
+
+    @Test
+    void changesSettingsOnlyIfTheyDiffer() {
+        Catalog changed =
+                createEditor(Catalog.createEmpty(TOPOLOGY)).updateSettings(Map.of("a", "1", "b", "2"), List.of());
+
+        assertThat(createEditor(changed).updateSettings(Map.of("a", "1"), List.of("c"))).isSameAs(changed);
+        assertThat(createEditor(changed).updateSettings(Map.of(), List.of("a")).settings().values())
+                .isEqualTo(Map.of("b", "2"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Items", "_items", "-a", "+a", ".", "..", "a b", "a/b", "a,b", "a*", "a#", "a:b", "a\n"})
+    void rejectsInvalidName(String name) {
+        assertThatThrownBy(() -> createEditor(Catalog.createEmpty(TOPOLOGY)).createIndex(name, SINGLE_COPY))
+                .hasMessageStartingWith("Invalid index name");
+    }
+
+    private static CatalogEditor createEditor(Catalog catalog) {
+        return new CatalogEditor(catalog, catalog.seqNo() + 2, Map.of());
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tidemark.home.leader;
+
+import static dev.tidemark.home.leader.Writes.INDEX_NAME;
+import static dev.tidemark.home.leader.Writes.createIndexWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.channel.uplink.RegionReport;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResult;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rates are a tenth of the production defaults, {@code write.min_rate} included. */
+class FlowControlTest {
+    private static final long STEP_NANOS = 10_000_000;
+    private static final int STEPS_PER_SECOND = 100;
+
+    private final SimulatedHome home = new SimulatedHome(1, Map.of("write.min_rate", "200"));
+    private final ShardId shard =
+            new ShardId(home.createIndex(INDEX_NAME, "").catalog().seqNo(), 1, 0);
+
+    private long oneWayNanos = 125_000_000;
+    private double regionCapacity;
+    private boolean connected = true;
+    private int receivedBatchCount;
+    private int appliedBatchCount;
+    private double applyBudget;
+    private long appliedTickSeqNo;
+    private long maxLagMs;
+    private long maxLatencyMs;
+    private long savedCount;
+    private long rejectedCount;
+
+    @ParameterizedTest
+    @CsvSource({"400, 125", "1500, 10", "1500, 125", "3000, 250"})
+    void keepsLagOfUnthrottledBulkLoadUnderThreeSeconds(int capacity, int oneWayMs) {
+        regionCapacity = capacity;
+        oneWayNanos = oneWayMs * 1_000_000L;
+        runLoad(0, 1);
+        startBulkLoaders(4, Collections.nCopies(200, createIndexWrite("a", "{}")));
+        runLoad(0, 30);
+
+        assertThat(maxLagMs).isLessThan(2_500);
+        assertThat(savedCount).isGreaterThan(capacity * 30L * 85 / 100);
+
+        regionCapacity = capacity * 0.6;
+        runLoad(0, 10);
+        assertThat(maxLagMs).isLessThan(3_000);
+    }
+
+    @Test
+    void doesNotSlowWritesThatTheRegionKeepsUpWith() {
+        regionCapacity = 4_000;
+        runLoad(3_000, 10);
+        maxLatencyMs = 0;
+        runLoad(3_000, 10);
+        assertThat(maxLatencyMs).isLessThan(100);
+
+        connected = false;
+        runLoad(3_000, 10);
+        connected = true;
+        runLoad(3_000, 40);
+        assertThat(maxLatencyMs).as("while the region is silent or catching up").isLessThan(100);
+        assertThat(getLagMs()).isLessThan(1_000);
+    }
+
+    @Test
+    void slowsWritesForRecoveringRegionThatWouldNeverCatchUp() {
+        regionCapacity = 1_000;
+        runLoad(0, 1);
+        connected = false;
+        runLoad(2_000, 3);
+        connected = true;
+        runLoad(2_000, 70);
+
+        assertThat(getLagMs()).isLessThan(3_000);
+        assertThat(rejectedCount).isPositive();
+    }
+
+    @Test
+    void admitsMinimumRateWhileRegionIsStalled() {
+        regionCapacity = 0;
+        runLoad(0, 1);
+        startBulkLoaders(2, Collections.nCopies(20, createIndexWrite("a", "{}")));
+        runLoad(0, 10);
+        savedCount = 0;
+        runLoad(0, 10);
+
+        assertThat(savedCount).isBetween(1_900L, 2_100L);
+    }
+
+    @Test
+    void chargesLargeDocumentsByTheirSize() {
+        regionCapacity = 0;
+        runLoad(0, 1);
+        startBulkLoaders(2, List.of(createIndexWrite("a", "{'text':'" + "x".repeat(20 << 10) + "'}")));
+        runLoad(0, 10);
+        savedCount = 0;
+        runLoad(0, 10);
+
+        assertThat(savedCount).isBetween(90L, 110L);
+    }
+
+    private void startBulkLoaders(int loaderCount, List<WriteOperation> operations) {
+        for (int loader = 0; loader < loaderCount; loader++) {
+            sendWrites(operations, () -> startBulkLoaders(1, operations));
+        }
+    }
+
+    private void sendWrites(List<WriteOperation> operations, Runnable afterResponse) {
+        long startNanos = home.simulation.getNanoTime();
+        home.send(new WriteRequest(operations)).thenAccept(response -> {
+            maxLatencyMs = Math.max(maxLatencyMs, (home.simulation.getNanoTime() - startNanos) / 1_000_000);
+            for (WriteResult result : response.results()) {
+                savedCount += result.seqNo() > 0 ? 1 : 0;
+                rejectedCount += result.getHttpStatus() == 429 ? 1 : 0;
+            }
+            afterResponse.run();
+        });
+    }
+
+    /** Sends {@code writeRate} writes per second, open loop, while the region applies and reports. */
+    private void runLoad(int writeRate, int seconds) {
+        for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
+            sendWrites(Collections.nCopies(writeRate / STEPS_PER_SECOND, createIndexWrite("a", "{}")), () -> {});
+            home.simulation.runFor(Duration.ofNanos(STEP_NANOS));
+            advanceRegion();
+            maxLagMs = Math.max(maxLagMs, getLagMs());
+            if (connected && step % 7 == 0) {
+                RegionReport report = createReport();
+                home.simulation.schedule(oneWayNanos, () -> home.send(report));
+            }
+        }
+    }
+
+    private void advanceRegion() {
+        while (connected
+                && receivedBatchCount < home.committedBatches.size()
+                && home.commitNanos.get(receivedBatchCount) + oneWayNanos <= home.simulation.getNanoTime()) {
+            receivedBatchCount++;
+        }
+        applyBudget = Math.min(applyBudget, 0) + regionCapacity / STEPS_PER_SECOND;
+        while (appliedBatchCount < receivedBatchCount
+                && (applyBudget > 0 || home.committedBatches.get(appliedBatchCount).hasCatalog())) {
+            Batch batch = home.committedBatches.get(appliedBatchCount++);
+            applyBudget -= batch.lastSeqNo() - batch.firstSeqNo() + 1;
+            appliedTickSeqNo = batch.tick() == null ? appliedTickSeqNo : batch.lastSeqNo();
+        }
+    }
+
+    private long getLagMs() {
+        return appliedBatchCount == home.committedBatches.size()
+                ? 0
+                : (home.simulation.getNanoTime() - home.commitNanos.get(appliedBatchCount)) / 1_000_000;
+    }
+
+    private RegionReport createReport() {
+        long receivedSeqNo = receivedBatchCount == 0
+                ? 0
+                : home.committedBatches.get(receivedBatchCount - 1).lastSeqNo();
+        LinkStatus link = new LinkStatus("us-1", "us", List.of(), receivedSeqNo, 0, 0, 0, false);
+        Map<String, List<ReplicaStatus>> replicas =
+                Map.of("eu-1", List.of(createReplica(appliedTickSeqNo)), "eu-2", List.of(createReplica(0)));
+        return new RegionReport(new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, replicas, List.of()));
+    }
+
+    private ReplicaStatus createReplica(long appliedSeqNo) {
+        return new ReplicaStatus(shard, ReplicaStatus.State.FOLLOWING, List.of(), appliedSeqNo, 0, 0, 0, 0, null);
+    }
+}

@@ -1,0 +1,212 @@
+package dev.tidemark.home.leader;
+
+import static dev.tidemark.home.leader.SimulatedHome.encodeJson;
+import static dev.tidemark.home.leader.Writes.INDEX_NAME;
+import static dev.tidemark.home.leader.Writes.createIndexWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.channel.uplink.RegionReport;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.api.AbortRebuildRequest;
+import dev.tidemark.home.api.AllowCutoverRequest;
+import dev.tidemark.home.api.BeginRebuildRequest;
+import dev.tidemark.home.api.GetCatalogRequest;
+import dev.tidemark.home.api.GetRebuildRequest;
+import dev.tidemark.home.api.GetReplicationRequest;
+import dev.tidemark.home.api.RebuildStatus;
+import dev.tidemark.home.api.RebuildStatus.State;
+import dev.tidemark.home.api.ReplicationStatus;
+import dev.tidemark.transport.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RebuildTest {
+    private final SimulatedHome home = new SimulatedHome(1, Map.of());
+
+    @BeforeEach
+    void createIndex() {
+        home.createIndex(INDEX_NAME, "{'settings':{'number_of_shards':1,'number_of_replicas':1}}");
+    }
+
+    @Test
+    void switchesEachRegionWhenAllOfItsReplicasAreCurrent() {
+        assertFailure(new GetRebuildRequest(INDEX_NAME), 404);
+        Generation target = beginRebuild("{'settings':{'number_of_shards':2}}");
+        assertThat(target.source()).isEqualTo(Generation.Source.LOCAL);
+        assertThat(target.layout().replicaCount()).isEqualTo(1);
+
+        reportRegion("eu", (shard, _) -> createBackfillingReplica(shard, 0, null));
+        home.simulation.runFor(Duration.ofSeconds(1));
+        reportRegion("eu", (shard, _) -> createBackfillingReplica(shard, 25, null));
+        RebuildStatus.RegionProgress progress = getStatus().regions().get("eu");
+        assertThat(progress.documentsDone()).isEqualTo(50);
+        assertThat(progress.documentsTotal()).isEqualTo(200);
+        assertThat(progress.etaMs()).isBetween(3_000L, 3_500L);
+
+        reportRegion("eu", (shard, copy) -> copy == 0 ? createCurrentReplica(shard) : createBackfillingReplica(shard, 9, null));
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 1));
+        reportReady("eu");
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 2));
+        assertThat(getStatus().regions().get("eu").state()).isEqualTo(State.READY);
+        assertFailure(new AbortRebuildRequest(INDEX_NAME), 409);
+        assertFailure(new BeginRebuildRequest(INDEX_NAME, new byte[0]), 409);
+
+        reportRegion("us", (shard, _) -> createBackfillingReplica(shard, 1, "document [a] does not fit"));
+        assertThat(getStatus().state()).as("too late to fail").isEqualTo(State.BUILDING);
+        List.of("us", "us", "eu").forEach(this::reportReady);
+        assertThat(getStatus().state()).isEqualTo(State.ACTIVE);
+        assertThat(getIndex().generations()).containsExactly(target);
+    }
+
+    @Test
+    void waitsForManualCutover() {
+        beginRebuild("{'cutover':'manual','source':'home'}");
+        List.of("us", "eu").forEach(this::reportReady);
+        assertThat(getStatus().state()).isEqualTo(State.READY);
+        assertFailure(new AllowCutoverRequest(INDEX_NAME, "mars"), 400);
+
+        home.call(new AllowCutoverRequest(INDEX_NAME, "eu"));
+        List.of("us", "eu").forEach(this::reportReady);
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 2));
+    }
+
+    @Test
+    void doesNotSwitchToReplicasThatAreBehind() {
+        beginRebuild("{}");
+        Tick oldTick = home.getApplied().tick();
+        home.write(createIndexWrite("a", "{}"));
+        home.simulation.runFor(Duration.ofSeconds(5));
+        reportRegion("eu", (shard, _) -> createFollowingReplica(shard, oldTick));
+
+        assertThat(getIndex().getActiveGeneration("eu").number()).isEqualTo(1);
+    }
+
+    @Test
+    void stopsWaitingForDeadReplicaButNotForShardWithoutReplica() {
+        beginRebuild("{'settings':{'number_of_shards':2}}");
+        for (int second = 0; second < 12; second++) {
+            assertThat(getIndex().getActiveGeneration("eu").number()).isEqualTo(second <= 10 ? 1 : 2);
+            reportRegion("eu", (shard, copy) -> copy == 0 ? createCurrentReplica(shard) : null);
+            reportRegion("us", (shard, _) -> shard.shardNumber() == 0 ? createCurrentReplica(shard) : null);
+            home.simulation.runFor(Duration.ofMillis(1_010));
+        }
+        assertThat(getIndex().getActiveGeneration("us").number()).isEqualTo(1);
+    }
+
+    @Test
+    void failsOnStoredDocumentAndNeverReusesGenerationNumber() {
+        beginRebuild("{'mappings':{'properties':{'price':{'type':'long'}}}}");
+        assertThat(home.write(createIndexWrite("a", "{'price':'low'}")).getFirst().getHttpStatus())
+                .isEqualTo(400);
+
+        reportRegion("eu", (shard, _) -> createBackfillingReplica(shard, 1, "document [b] does not fit"));
+        assertThat(getStatus().state()).isEqualTo(State.FAILED);
+        assertThat(getStatus().error()).contains("[b]");
+        assertThat(home.write(createIndexWrite("a", "{'price':'low'}")).getFirst().getHttpStatus())
+                .isEqualTo(201);
+
+        assertThat(beginRebuild("{}").number()).isEqualTo(3);
+        home.call(new AbortRebuildRequest(INDEX_NAME));
+        assertThat(getStatus().state()).isEqualTo(State.ABORTED);
+        assertThat(beginRebuild("{}").number()).isEqualTo(4);
+        assertThat(getIndex().generations()).extracting(Generation::number).containsExactly(1, 4);
+    }
+
+    @Test
+    void unreachableRegionBlocksNothingAndLaterBuildsWhatTheOthersServe() {
+        beginRebuild("{}");
+        home.simulation.runFor(Duration.ofSeconds(5));
+        reportReady("us");
+        ReplicationStatus replication = home.call(new GetReplicationRequest());
+        assertThat(replication.regions().get("us").state()).isEqualTo(ReplicationStatus.State.LIVE);
+        assertThat(replication.regions().get("eu").state()).isEqualTo(ReplicationStatus.State.UNREACHABLE);
+
+        beginRebuild("{'cutover':'manual'}");
+        assertThat(getIndex().generations()).extracting(Generation::number).containsExactly(1, 2, 3);
+        home.call(new AbortRebuildRequest(INDEX_NAME));
+        reportReady("eu");
+
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 2, "eu", 2));
+        assertThat(getIndex().generations()).extracting(Generation::number).containsExactly(2);
+    }
+
+    @Test
+    void rejectsMalformedRequests() {
+        for (String body : List.of("{'source':'disk'}", "{'cutover':true}", "{'other':1}", "[]", "{")) {
+            assertFailure(new BeginRebuildRequest(INDEX_NAME, encodeJson(body)), 400);
+        }
+        assertFailure(new BeginRebuildRequest("unknown", new byte[0]), 404);
+    }
+
+    private Generation beginRebuild(String body) {
+        return home.call(new BeginRebuildRequest(INDEX_NAME, encodeJson(body)))
+                .catalog()
+                .getIndex(INDEX_NAME)
+                .getTargetGeneration();
+    }
+
+    private IndexMetadata getIndex() {
+        return home.call(new GetCatalogRequest()).catalog().getIndex(INDEX_NAME);
+    }
+
+    private RebuildStatus getStatus() {
+        return home.call(new GetRebuildRequest(INDEX_NAME));
+    }
+
+    private void assertFailure(Request<?> request, int expectedStatus) {
+        assertThatThrownBy(() -> home.call(request))
+                .isInstanceOfSatisfying(
+                        ApiException.class, failure -> assertThat(failure.getStatus()).isEqualTo(expectedStatus));
+    }
+
+    private void reportReady(String region) {
+        reportRegion(region, (shard, _) -> createCurrentReplica(shard));
+    }
+
+    /** Reports the target generation's replicas by shard and copy number; null omits a replica. */
+    private void reportRegion(String region, BiFunction<ShardId, Integer, ReplicaStatus> replicaFactory) {
+        IndexMetadata index = getIndex();
+        Map<String, List<ReplicaStatus>> replicas = new HashMap<>();
+        for (ShardId shard : index.listShards(index.getTargetGeneration())) {
+            List<String> nodes = index.getTargetGeneration().listReplicaNodes(region, shard.shardNumber());
+            for (int copy = 0; copy < nodes.size(); copy++) {
+                ReplicaStatus replica = replicaFactory.apply(shard, copy);
+                if (replica != null) {
+                    replicas.computeIfAbsent(nodes.get(copy), _ -> new ArrayList<>()).add(replica);
+                }
+            }
+        }
+        Tick tick = home.getApplied().tick();
+        LinkStatus link = new LinkStatus("us-1", "us", List.of(), tick.seqNo(), 0, 0, 0, false);
+        Map<String, Integer> generations =
+                Map.of(INDEX_NAME, index.getActiveGeneration(region).number());
+        home.call(new RegionReport(
+                new RegionStatus(region, region + "-1", tick, 100L, generations, link, replicas, List.of())));
+    }
+
+    private ReplicaStatus createCurrentReplica(ShardId shard) {
+        return createFollowingReplica(shard, home.getApplied().tick());
+    }
+
+    private static ReplicaStatus createFollowingReplica(ShardId shard, Tick tick) {
+        return new ReplicaStatus(shard, ReplicaStatus.State.FOLLOWING, List.of(tick), tick.seqNo(), 0, 0, 100, 100, null);
+    }
+
+    private static ReplicaStatus createBackfillingReplica(ShardId shard, long documentsDone, String error) {
+        return new ReplicaStatus(shard, ReplicaStatus.State.BACKFILLING, List.of(), 0, 0, 0, documentsDone, 100, error);
+    }
+}

@@ -1,0 +1,237 @@
+package dev.tidemark.home.leader;
+
+import static dev.tidemark.home.TestTopology.TOPOLOGY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.home.api.CatalogResponse;
+import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.consensus.LeadershipLostException;
+import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.consensus.ReplicatedLog;
+import dev.tidemark.home.flow.CommitTimeline;
+import dev.tidemark.home.sequencer.LeaderTerm;
+import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentKey;
+import dev.tidemark.home.store.DocumentReader;
+import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.SimulatedNetwork;
+import dev.tidemark.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The real leader code over a simulated log, store and worker pool, each with random delays. */
+final class SimulatedHome implements ReplicatedLog, DocumentReader {
+    private static final long MILLISECOND_NANOS = 1_000_000;
+
+    private record Append(byte[] payload, CompletableFuture<Long> committed) {}
+
+    final Simulation simulation;
+    final List<Batch> committedBatches = new ArrayList<>();
+    final List<Long> commitNanos = new ArrayList<>();
+
+    /** While true, nothing commits, as for a leader that is cut off and does not know it. */
+    boolean isolated;
+
+    private final RoleContext context;
+    private final Endpoint client;
+    private final LeaderService service;
+    private final CommitTimeline timeline;
+    private final Deque<Append> uncommitted = new ArrayDeque<>();
+    private final Map<DocumentKey, DocumentState> documents = new HashMap<>();
+    private AppliedState applied = AppliedState.createEmpty(TOPOLOGY);
+    private int storedBatchCount;
+    private long currentTerm;
+
+    SimulatedHome(long seed, Map<String, String> settings) {
+        simulation = new Simulation(seed);
+        SimulatedNetwork network = new SimulatedNetwork(simulation, TOPOLOGY);
+        context = network.startRole("us-1", Role.LOG, new Settings(settings));
+        client = network.startRole("us-2", Role.GATEWAY, Settings.DEFAULTS).endpoint();
+        timeline = new CommitTimeline(context.loop().getNanoTime());
+        service = new LeaderService(context, context.loop(), this, timeline, this::findLeader);
+        startTerm();
+    }
+
+    /** Deposes the leader. The next one commits a random prefix of the uncommitted entries. */
+    void changeLeader() {
+        currentTerm++;
+        service.endTerm();
+        int survivorCount = simulation.getRandom().nextInt(uncommitted.size() + 1);
+        for (Append append : uncommitted) {
+            append.committed().completeExceptionally(new LeadershipLostException("deposed", true));
+            if (survivorCount-- > 0) {
+                applyEntry(append.payload());
+            }
+        }
+        uncommitted.clear();
+        isolated = false;
+        startTerm();
+    }
+
+    private void startTerm() {
+        storeBatches(committedBatches.size());
+        currentTerm++;
+        service.startTerm(
+                new LeaderTerm(
+                        this,
+                        currentTerm,
+                        simulation.getRandom().nextLong(),
+                        context.settings(),
+                        context.loop(),
+                        task -> runLater(1, task),
+                        4),
+                applied);
+    }
+
+    <R> CompletableFuture<R> send(Request<R> request) {
+        return client.call(new Address("us-1", Role.LOG), Lane.REQUEST, request, Duration.ofMinutes(1));
+    }
+
+    /** Returns the response, or throws the {@link ApiException}. */
+    <R> R call(Request<R> request) {
+        return awaitResponse(send(request));
+    }
+
+    <R> R awaitResponse(CompletableFuture<R> response) {
+        assertThat(simulation.runUntil(response::isDone, Duration.ofMinutes(2))).isTrue();
+        if (response.isCompletedExceptionally()) {
+            throw (ApiException) Futures.unwrapFailure(response.exceptionNow());
+        }
+        return response.resultNow();
+    }
+
+    CatalogResponse createIndex(String name, String body) {
+        return call(new CreateIndexRequest(name, encodeJson(body)));
+    }
+
+    List<WriteResult> write(WriteOperation... operations) {
+        return call(new WriteRequest(List.of(operations))).results();
+    }
+
+    int getUncommittedEntryCount() {
+        return uncommitted.size();
+    }
+
+    AppliedState getApplied() {
+        return applied;
+    }
+
+    List<LogRecord> listCommittedRecords() {
+        return committedBatches.stream()
+                .flatMap(batch -> batch.decodeRecords().stream())
+                .toList();
+    }
+
+    /** Encodes JSON that is written with single quotes. */
+    static byte[] encodeJson(String json) {
+        return json.replace('\'', '"').getBytes(UTF_8);
+    }
+
+    @Override
+    public CompletableFuture<Long> append(long term, byte[] payload) {
+        if (term != currentTerm) {
+            return CompletableFuture.failedFuture(new LeadershipLostException("deposed", false));
+        }
+        Append append = new Append(payload, new CompletableFuture<>());
+        uncommitted.addLast(append);
+        runLater(5, () -> {
+            while (!isolated && !append.committed().isDone()) {
+                Append first = uncommitted.removeFirst();
+                applyEntry(first.payload());
+                first.committed().complete(0L);
+            }
+        });
+        return append.committed();
+    }
+
+    private void applyEntry(byte[] payload) {
+        if (payload.length == 0) {
+            return;
+        }
+        LogEntry entry = LogEntry.decodeEntry(payload);
+        Batch batch = entry.batch();
+        assertThat(batch.firstSeqNo()).isEqualTo(applied.seqNo() + 1);
+        applied = new AppliedState(
+                LogPosition.NONE,
+                batch.lastSeqNo(),
+                Objects.requireNonNullElse(batch.tick(), applied.tick()),
+                batch.findCatalog().orElse(applied.catalog()));
+        timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
+        committedBatches.add(batch);
+        commitNanos.add(simulation.getNanoTime());
+        int batchCount = committedBatches.size();
+        runLater(10, () -> storeBatches(batchCount));
+    }
+
+    private void storeBatches(int batchCount) {
+        while (storedBatchCount < batchCount) {
+            for (LogRecord record : committedBatches.get(storedBatchCount++).decodeRecords()) {
+                if (record instanceof DocumentRecord document) {
+                    documents.put(new DocumentKey(document.indexId(), document.id()), DocumentState.ofRecord(document));
+                }
+            }
+        }
+    }
+
+    /** Runs {@code task} within {@code maxDelayMs}, and now and then ten times later. */
+    private void runLater(int maxDelayMs, Runnable task) {
+        int factor = simulation.getRandom().nextInt(50) == 0 ? 10 : 1;
+        simulation.schedule(simulation.getRandom().nextLong(factor * maxDelayMs * MILLISECOND_NANOS), task);
+    }
+
+    @Override
+    public long getReadableSeqNo() {
+        return storedBatchCount == 0
+                ? 0
+                : committedBatches.get(storedBatchCount - 1).lastSeqNo();
+    }
+
+    @Override
+    public DocumentState readDocument(DocumentKey key, boolean withSource) {
+        DocumentState state = documents.getOrDefault(key, DocumentState.ABSENT);
+        return withSource ? state : new DocumentState(state.kind(), state.seqNo(), state.version(), null);
+    }
+
+    @Override
+    public Optional<String> findLeader() {
+        return Optional.of("us-1");
+    }
+
+    @Override
+    public boolean isRecovered() {
+        return true;
+    }
+
+    @Override
+    public void rejoinAsEmpty(String reason) {
+        throw new AssertionError(reason);
+    }
+
+    @Override
+    public void close() {}
+}

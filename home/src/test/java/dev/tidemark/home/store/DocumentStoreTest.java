@@ -1,0 +1,228 @@
+package dev.tidemark.home.store;
+
+import static dev.tidemark.home.TestTopology.TOPOLOGY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.consensus.LogPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DocumentStoreTest {
+    private static final long INDEX_ID = 1;
+    private static final long NEXT_INDEX_ID = 2;
+
+    private final List<String> corruptions = new CopyOnWriteArrayList<>();
+    private final AtomicInteger flushCount = new AtomicInteger();
+    private final Map<String, DocumentRecord> expected = new HashMap<>();
+    private final Random random = new Random(1);
+
+    @TempDir
+    Path directory;
+
+    private DocumentStore store;
+    private Catalog catalog = Catalog.createEmpty(TOPOLOGY);
+    private long seqNo = NEXT_INDEX_ID;
+    private long entryCount;
+
+    @BeforeEach
+    void createStore() {
+        store = openStore("store");
+        for (long indexId : List.of(INDEX_ID, NEXT_INDEX_ID)) {
+            catalog = new CatalogEditor(catalog, indexId, Map.of())
+                    .createIndex("index" + indexId, new Layout(1, 0, false, "{}", "{}"));
+        }
+        store.writeUpdates(List.of(createUpdate(List.of(new DocumentRecord.Delete(++seqNo, NEXT_INDEX_ID, "other", 1)))));
+    }
+
+    @AfterEach
+    void closeStore() {
+        store.close();
+    }
+
+    @Test
+    void scansEveryChangeExactlyOnceInChunks() {
+        writeDocuments(2_000);
+        flushStore();
+        long sinceSeqNo = seqNo;
+        writeDocuments(300);
+
+        assertScanMatches(store, 0);
+        assertScanMatches(store, sinceSeqNo);
+        assertScanMatches(store, seqNo);
+        assertThat(store.scanRange(new BackfillRequest(INDEX_ID, HashRange.ALL, 0, 0, 1), seqNo + 1)).isEmpty();
+        expected.forEach((id, record) -> assertThat(store.readDocument(new DocumentKey(INDEX_ID, id), true))
+                .usingRecursiveComparison()
+                .isEqualTo(DocumentState.ofRecord(record)));
+    }
+
+    @Test
+    void restartsAtDurablePositionAfterCrash() throws IOException {
+        writeDocuments(500);
+        assertThat(store.getDurablePosition()).isEqualTo(LogPosition.NONE);
+        flushStore();
+        assertThat(flushCount).hasPositiveValue();
+        AppliedState durable = store.getState();
+        store.writeUpdates(List.of(createUpdate(List.of(new DocumentRecord.Delete(++seqNo, INDEX_ID, "unflushed", 1)))));
+        store.refreshDurablePosition();
+        assertThat(store.getDurablePosition()).isEqualTo(durable.position());
+
+        Path copy = Files.createDirectories(directory.resolve("copy/1"));
+        for (Path file : listFiles(".*")) {
+            Files.copy(file, copy.resolve(file.getFileName()));
+        }
+        try (DocumentStore restarted = openStore("copy")) {
+            assertThat(restarted.getState()).isEqualTo(durable);
+            assertScanMatches(restarted, 0);
+        }
+    }
+
+    @Test
+    void deletesOnlyTheDocumentsOfDeletedIndex() {
+        writeDocuments(100);
+        catalog = new CatalogEditor(catalog, ++seqNo, Map.of()).deleteIndex("index" + INDEX_ID);
+        store.writeUpdates(List.of(createUpdate(List.of(new Tick(++seqNo, 1, catalog.seqNo())))));
+
+        expected.clear();
+        assertScanMatches(store, 0);
+        assertThat(store.readDocument(new DocumentKey(NEXT_INDEX_ID, "other"), false).kind())
+                .isEqualTo(DocumentState.Kind.DELETED);
+    }
+
+    @Test
+    void namesCorruptFileAndServesAgainFromCheckpoint() throws IOException {
+        writeDocuments(2_000);
+        store.createCheckpoint(directory.resolve("checkpoint"));
+        AppliedState checkpointed = store.getState();
+        store.close();
+        Path largestFile = listFiles("\\d+\\.(sst|blob)").stream()
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+        flipByte(largestFile);
+        store = openStore("store");
+
+        assertThatThrownBy(() -> assertScanMatches(store, 0)).isInstanceOf(ApiException.class);
+        assertThat(corruptions).singleElement().asString().contains(largestFile.getFileName().toString());
+        assertThatThrownBy(() -> store.readDocument(new DocumentKey(NEXT_INDEX_ID, "other"), false))
+                .isInstanceOf(ApiException.class);
+
+        store.replaceState(directory.resolve("checkpoint"));
+        assertThat(store.getState()).isEqualTo(checkpointed);
+        assertThat(store.getDurablePosition()).isEqualTo(checkpointed.position());
+        assertScanMatches(store, 0);
+    }
+
+    @Test
+    void reportsMissingFileAtStartAndCanBeCleared() throws IOException {
+        store.close();
+        Path missingFile = listFiles("\\d+\\.sst").getFirst();
+        Files.delete(missingFile);
+        store = openStore("store");
+        assertThat(corruptions).singleElement().asString().contains(missingFile.getFileName().toString());
+
+        store.replaceState(null);
+        store.close();
+        store = openStore("store");
+        assertThat(store.isCorrupt()).isFalse();
+        assertThat(store.getState()).isEqualTo(AppliedState.createEmpty(TOPOLOGY));
+    }
+
+    private DocumentStore openStore(String name) {
+        return new DocumentStore(
+                directory.resolve(name), TOPOLOGY, 64 << 20, flushCount::incrementAndGet, corruptions::add);
+    }
+
+    private void flushStore() {
+        try (StoreWriter writer = new StoreWriter(store)) {
+            writer.requestFlush();
+            await().until(() -> store.getDurablePosition().equals(store.getState().position()));
+        }
+    }
+
+    private void writeDocuments(int count) {
+        try (StoreWriter writer = new StoreWriter(store)) {
+            for (int number = 0; number < count; number++) {
+                String id = "é" + random.nextInt(1_000);
+                byte[] source = ("{\"n\":\"" + random.longs(random.nextInt(40)).boxed().toList() + "\"}").getBytes(UTF_8);
+                DocumentRecord record = random.nextInt(4) == 0
+                        ? new DocumentRecord.Delete(++seqNo, INDEX_ID, id, number)
+                        : new DocumentRecord.Put(++seqNo, INDEX_ID, id, number, source);
+                expected.put(id, record);
+                writer.submitUpdate(createUpdate(List.of(record)));
+            }
+        }
+    }
+
+    private StoreUpdate createUpdate(List<? extends LogRecord> records) {
+        AppliedState state = new AppliedState(new LogPosition(1, entryCount++), seqNo, Tick.ZERO, catalog);
+        return new StoreUpdate(state, Batch.encodeRecords(records));
+    }
+
+    private void assertScanMatches(DocumentStore scannedStore, long sinceSeqNo) {
+        List<String> scanned = new ArrayList<>();
+        for (int shardNumber = 0; shardNumber < 3; shardNumber++) {
+            HashRange remaining = HashRange.ofShard(shardNumber, 3);
+            while (remaining.getWidth() > 0) {
+                RangeScan scan = scannedStore
+                        .scanRange(new BackfillRequest(INDEX_ID, remaining, sinceSeqNo, 0, 5_000), 0)
+                        .orElseThrow();
+                assertThat(scan.range().start()).isEqualTo(remaining.start());
+                assertThat(scan.records()).hasSizeLessThan(100).allMatch(record -> scan.range().contains(HashRange.hashId(record.id())));
+                scan.records().forEach(record -> scanned.add(describeRecord(record)));
+                remaining = new HashRange(scan.range().end(), remaining.end());
+            }
+        }
+        assertThat(scanned)
+                .isEqualTo(expected.values().stream()
+                        .filter(record -> record.seqNo() > sinceSeqNo)
+                        .sorted(Comparator.comparingLong(record -> HashRange.hashId(record.id())))
+                        .map(DocumentStoreTest::describeRecord)
+                        .toList());
+    }
+
+    private static String describeRecord(DocumentRecord record) {
+        String source = record instanceof DocumentRecord.Put put ? new String(put.source(), UTF_8) : "deleted";
+        return record.id() + " " + record.seqNo() + " " + record.version() + " " + source;
+    }
+
+    private List<Path> listFiles(String namePattern) throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("store/1"))) {
+            return files.filter(file -> file.getFileName().toString().matches(namePattern))
+                    .toList();
+        }
+    }
+
+    /** Replaces the file, because a checkpoint shares the original through a hard link. */
+    private static void flipByte(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.delete(file);
+        Files.write(file, bytes);
+    }
+}
