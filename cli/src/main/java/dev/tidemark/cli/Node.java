@@ -6,6 +6,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.gateway.GatewayRole;
+import dev.tidemark.home.HomeRole;
 import dev.tidemark.index.IndexRole;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.netty.NettyTransport;
@@ -67,7 +68,7 @@ final class Node implements AutoCloseable {
 
     private static AutoCloseable startRole(Role role, RoleContext context, Path directory) {
         return switch (role) {
-            case LOG -> rejectRole(context, directory);
+            case LOG -> HomeRole.start(context, directory);
             case RELAY -> rejectRole(context, directory);
             case INDEX -> IndexRole.start(context, directory);
             case GATEWAY -> GatewayRole.start(context, directory);

@@ -68,11 +68,7 @@ final class StoreOptions implements AutoCloseable {
         long memtableBytes = Math.min(memoryBytes / 10, 128 * MIB);
         Cache blockCache = register(new LRUCache(memoryBytes - MEMTABLE_COUNT * (memtableBytes * 3 / 2)));
         metadata = createFamilyOptions(blockCache, memtableBytes / 2);
-        sources = createFamilyOptions(blockCache, memtableBytes)
-                .setEnableBlobFiles(Boolean.parseBoolean(System.getProperty("blob", "true")))
-                .setMinBlobSize(256)
-                .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setEnableBlobGarbageCollection(true);
+        sources = createFamilyOptions(blockCache, memtableBytes);
     }
 
     private ColumnFamilyOptions createFamilyOptions(Cache blockCache, long memtableBytes) {

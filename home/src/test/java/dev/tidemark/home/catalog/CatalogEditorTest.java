@@ -34,7 +34,8 @@ class CatalogEditorTest {
                 .allSatisfy(nodes -> assertThat(nodes).hasSize(copyCount).doesNotHaveDuplicates());
         List<String> copies = placement.get("eu").stream().flatMap(List::stream).toList();
         for (String node : List.of("eu-1", "eu-2", "eu-3")) {
-            assertThat(Collections.frequency(copies, node)).isBetween(copies.size() / 3, Math.ceilDiv(copies.size(), 3));
+            assertThat(Collections.frequency(copies, node))
+                    .isBetween(copies.size() / 3, Math.ceilDiv(copies.size(), 3));
         }
     }
 
@@ -57,7 +58,9 @@ class CatalogEditorTest {
 
         Catalog recreated =
                 createEditor(createEditor(created).deleteIndex("items")).createIndex("items", SINGLE_COPY);
-        assertThat(recreated.getIndex("items").id()).isEqualTo(recreated.seqNo()).isGreaterThan(created.seqNo());
+        assertThat(recreated.getIndex("items").id())
+                .isEqualTo(recreated.seqNo())
+                .isGreaterThan(created.seqNo());
     }
 
     @Test
@@ -65,13 +68,18 @@ class CatalogEditorTest {
         Catalog changed =
                 createEditor(Catalog.createEmpty(TOPOLOGY)).updateSettings(Map.of("a", "1", "b", "2"), List.of());
 
-        assertThat(createEditor(changed).updateSettings(Map.of("a", "1"), List.of("c"))).isSameAs(changed);
-        assertThat(createEditor(changed).updateSettings(Map.of(), List.of("a")).settings().values())
+        assertThat(createEditor(changed).updateSettings(Map.of("a", "1"), List.of("c")))
+                .isSameAs(changed);
+        assertThat(createEditor(changed)
+                        .updateSettings(Map.of(), List.of("a"))
+                        .settings()
+                        .values())
                 .isEqualTo(Map.of("b", "2"));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "Items", "_items", "-a", "+a", ".", "..", "a b", "a/b", "a,b", "a*", "a#", "a:b", "a\n"})
+    @ValueSource(
+            strings = {"", "Items", "_items", "-a", "+a", ".", "..", "a b", "a/b", "a,b", "a*", "a#", "a:b", "a\n"})
     void rejectsInvalidName(String name) {
         assertThatThrownBy(() -> createEditor(Catalog.createEmpty(TOPOLOGY)).createIndex(name, SINGLE_COPY))
                 .hasMessageStartingWith("Invalid index name");

@@ -153,7 +153,8 @@ class FlowControlTest {
         }
         applyBudget = Math.min(applyBudget, 0) + regionCapacity / STEPS_PER_SECOND;
         while (appliedBatchCount < receivedBatchCount
-                && (applyBudget > 0 || home.committedBatches.get(appliedBatchCount).hasCatalog())) {
+                && (applyBudget > 0
+                        || home.committedBatches.get(appliedBatchCount).hasCatalog())) {
             Batch batch = home.committedBatches.get(appliedBatchCount++);
             applyBudget -= batch.lastSeqNo() - batch.firstSeqNo() + 1;
             appliedTickSeqNo = batch.tick() == null ? appliedTickSeqNo : batch.lastSeqNo();

@@ -57,7 +57,9 @@ class RebuildTest {
         assertThat(progress.documentsTotal()).isEqualTo(200);
         assertThat(progress.etaMs()).isBetween(3_000L, 3_500L);
 
-        reportRegion("eu", (shard, copy) -> copy == 0 ? createCurrentReplica(shard) : createBackfillingReplica(shard, 9, null));
+        reportRegion(
+                "eu",
+                (shard, copy) -> copy == 0 ? createCurrentReplica(shard) : createBackfillingReplica(shard, 9, null));
         assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 1));
         reportReady("eu");
         assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 1, "eu", 2));
@@ -110,13 +112,17 @@ class RebuildTest {
     @Test
     void failsOnStoredDocumentAndNeverReusesGenerationNumber() {
         beginRebuild("{'mappings':{'properties':{'price':{'type':'long'}}}}");
-        assertThat(home.write(createIndexWrite("a", "{'price':'low'}")).getFirst().getHttpStatus())
+        assertThat(home.write(createIndexWrite("a", "{'price':'low'}"))
+                        .getFirst()
+                        .getHttpStatus())
                 .isEqualTo(400);
 
         reportRegion("eu", (shard, _) -> createBackfillingReplica(shard, 1, "document [b] does not fit"));
         assertThat(getStatus().state()).isEqualTo(State.FAILED);
         assertThat(getStatus().error()).contains("[b]");
-        assertThat(home.write(createIndexWrite("a", "{'price':'low'}")).getFirst().getHttpStatus())
+        assertThat(home.write(createIndexWrite("a", "{'price':'low'}"))
+                        .getFirst()
+                        .getHttpStatus())
                 .isEqualTo(201);
 
         assertThat(beginRebuild("{}").number()).isEqualTo(3);
@@ -170,7 +176,8 @@ class RebuildTest {
     private void assertFailure(Request<?> request, int expectedStatus) {
         assertThatThrownBy(() -> home.call(request))
                 .isInstanceOfSatisfying(
-                        ApiException.class, failure -> assertThat(failure.getStatus()).isEqualTo(expectedStatus));
+                        ApiException.class,
+                        failure -> assertThat(failure.getStatus()).isEqualTo(expectedStatus));
     }
 
     private void reportReady(String region) {
@@ -186,7 +193,8 @@ class RebuildTest {
             for (int copy = 0; copy < nodes.size(); copy++) {
                 ReplicaStatus replica = replicaFactory.apply(shard, copy);
                 if (replica != null) {
-                    replicas.computeIfAbsent(nodes.get(copy), _ -> new ArrayList<>()).add(replica);
+                    replicas.computeIfAbsent(nodes.get(copy), _ -> new ArrayList<>())
+                            .add(replica);
                 }
             }
         }
@@ -203,7 +211,8 @@ class RebuildTest {
     }
 
     private static ReplicaStatus createFollowingReplica(ShardId shard, Tick tick) {
-        return new ReplicaStatus(shard, ReplicaStatus.State.FOLLOWING, List.of(tick), tick.seqNo(), 0, 0, 100, 100, null);
+        return new ReplicaStatus(
+                shard, ReplicaStatus.State.FOLLOWING, List.of(tick), tick.seqNo(), 0, 0, 100, 100, null);
     }
 
     private static ReplicaStatus createBackfillingReplica(ShardId shard, long documentsDone, String error) {

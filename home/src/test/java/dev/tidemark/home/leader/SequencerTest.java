@@ -73,7 +73,8 @@ class SequencerTest {
             if (record instanceof DocumentRecord.Put put) {
                 JsonNode source = Json.MAPPER.readTree(put.source());
                 List<String> fields = List.copyOf(source.propertyNames());
-                assertThat(fields.subList(0, fields.size() - 1)).isEqualTo(fieldsById.getOrDefault(put.id(), List.of()));
+                assertThat(fields.subList(0, fields.size() - 1))
+                        .isEqualTo(fieldsById.getOrDefault(put.id(), List.of()));
                 assertThat(put.version()).isEqualTo(fields.size());
                 fieldsById.put(put.id(), fields);
                 assertThat(recordsByNumber.put(Integer.valueOf(fields.getLast().substring(1)), put))

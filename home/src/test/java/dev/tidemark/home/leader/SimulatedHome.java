@@ -200,7 +200,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
 
     /** Runs {@code task} within {@code maxDelayMs}, and now and then ten times later. */
     private void runLater(int maxDelayMs, Runnable task) {
-        int factor = simulation.getRandom().nextInt(50) == 0 ? 10 : 1;
+        long factor = simulation.getRandom().nextInt(50) == 0 ? 10 : 1;
         simulation.schedule(simulation.getRandom().nextLong(factor * maxDelayMs * MILLISECOND_NANOS), task);
     }
 

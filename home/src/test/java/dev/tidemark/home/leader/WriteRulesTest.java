@@ -55,7 +55,9 @@ class WriteRulesTest {
                 WriteOperation operation = operations.get(index);
                 WriteResult result = results.get(index);
                 Expected expected = predictResult(operation, model.get(operation.id()), allowRecreate);
-                assertThat(result.getHttpStatus()).as("%s: %s", operation, result).isEqualTo(expected.status());
+                assertThat(result.getHttpStatus())
+                        .as("%s: %s", operation, result)
+                        .isEqualTo(expected.status());
                 if (expected.version() > 0) {
                     assertThat(result.version()).isEqualTo(expected.version());
                     model.put(operation.id(), new Document(expected.version(), result.seqNo(), expected.source()));

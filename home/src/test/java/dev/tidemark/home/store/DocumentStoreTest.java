@@ -58,7 +58,8 @@ class DocumentStoreTest {
             catalog = new CatalogEditor(catalog, indexId, Map.of())
                     .createIndex("index" + indexId, new Layout(1, 0, false, "{}", "{}"));
         }
-        store.writeUpdates(List.of(createUpdate(List.of(new DocumentRecord.Delete(++seqNo, NEXT_INDEX_ID, "other", 1)))));
+        store.writeUpdates(
+                List.of(createUpdate(List.of(new DocumentRecord.Delete(++seqNo, NEXT_INDEX_ID, "other", 1)))));
     }
 
     @AfterEach
@@ -76,7 +77,8 @@ class DocumentStoreTest {
         assertScanMatches(store, 0);
         assertScanMatches(store, sinceSeqNo);
         assertScanMatches(store, seqNo);
-        assertThat(store.scanRange(new BackfillRequest(INDEX_ID, HashRange.ALL, 0, 0, 1), seqNo + 1)).isEmpty();
+        assertThat(store.scanRange(new BackfillRequest(INDEX_ID, HashRange.ALL, 0, 0, 1), seqNo + 1))
+                .isEmpty();
         expected.forEach((id, record) -> assertThat(store.readDocument(new DocumentKey(INDEX_ID, id), true))
                 .usingRecursiveComparison()
                 .isEqualTo(DocumentState.ofRecord(record)));
@@ -89,7 +91,8 @@ class DocumentStoreTest {
         flushStore();
         assertThat(flushCount).hasPositiveValue();
         AppliedState durable = store.getState();
-        store.writeUpdates(List.of(createUpdate(List.of(new DocumentRecord.Delete(++seqNo, INDEX_ID, "unflushed", 1)))));
+        store.writeUpdates(
+                List.of(createUpdate(List.of(new DocumentRecord.Delete(++seqNo, INDEX_ID, "unflushed", 1)))));
         store.refreshDurablePosition();
         assertThat(store.getDurablePosition()).isEqualTo(durable.position());
 
@@ -111,7 +114,8 @@ class DocumentStoreTest {
 
         expected.clear();
         assertScanMatches(store, 0);
-        assertThat(store.readDocument(new DocumentKey(NEXT_INDEX_ID, "other"), false).kind())
+        assertThat(store.readDocument(new DocumentKey(NEXT_INDEX_ID, "other"), false)
+                        .kind())
                 .isEqualTo(DocumentState.Kind.DELETED);
     }
 
@@ -128,7 +132,10 @@ class DocumentStoreTest {
         store = openStore("store");
 
         assertThatThrownBy(() -> assertScanMatches(store, 0)).isInstanceOf(ApiException.class);
-        assertThat(corruptions).singleElement().asString().contains(largestFile.getFileName().toString());
+        assertThat(corruptions)
+                .singleElement()
+                .asString()
+                .contains(largestFile.getFileName().toString());
         assertThatThrownBy(() -> store.readDocument(new DocumentKey(NEXT_INDEX_ID, "other"), false))
                 .isInstanceOf(ApiException.class);
 
@@ -144,7 +151,10 @@ class DocumentStoreTest {
         Path missingFile = listFiles("\\d+\\.sst").getFirst();
         Files.delete(missingFile);
         store = openStore("store");
-        assertThat(corruptions).singleElement().asString().contains(missingFile.getFileName().toString());
+        assertThat(corruptions)
+                .singleElement()
+                .asString()
+                .contains(missingFile.getFileName().toString());
 
         store.replaceState(null);
         store.close();
@@ -161,7 +171,8 @@ class DocumentStoreTest {
     private void flushStore() {
         try (StoreWriter writer = new StoreWriter(store)) {
             writer.requestFlush();
-            await().until(() -> store.getDurablePosition().equals(store.getState().position()));
+            await().until(() ->
+                    store.getDurablePosition().equals(store.getState().position()));
         }
     }
 
@@ -169,7 +180,8 @@ class DocumentStoreTest {
         try (StoreWriter writer = new StoreWriter(store)) {
             for (int number = 0; number < count; number++) {
                 String id = "é" + random.nextInt(1_000);
-                byte[] source = ("{\"n\":\"" + random.longs(random.nextInt(40)).boxed().toList() + "\"}").getBytes(UTF_8);
+                byte[] source =
+                        ("{\"n\":\"" + random.longs(random.nextInt(40)).boxed().toList() + "\"}").getBytes(UTF_8);
                 DocumentRecord record = random.nextInt(4) == 0
                         ? new DocumentRecord.Delete(++seqNo, INDEX_ID, id, number)
                         : new DocumentRecord.Put(++seqNo, INDEX_ID, id, number, source);
@@ -193,7 +205,9 @@ class DocumentStoreTest {
                         .scanRange(new BackfillRequest(INDEX_ID, remaining, sinceSeqNo, 0, 5_000), 0)
                         .orElseThrow();
                 assertThat(scan.range().start()).isEqualTo(remaining.start());
-                assertThat(scan.records()).hasSizeLessThan(100).allMatch(record -> scan.range().contains(HashRange.hashId(record.id())));
+                assertThat(scan.records())
+                        .hasSizeLessThan(100)
+                        .allMatch(record -> scan.range().contains(HashRange.hashId(record.id())));
                 scan.records().forEach(record -> scanned.add(describeRecord(record)));
                 remaining = new HashRange(scan.range().end(), remaining.end());
             }

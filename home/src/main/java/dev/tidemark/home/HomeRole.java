@@ -1,0 +1,153 @@
+package dev.tidemark.home;
+
+import dev.tidemark.channel.HomeChannel;
+import dev.tidemark.channel.readpoint.ReadinessProbe;
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.home.consensus.RaftReplicatedLog;
+import dev.tidemark.home.consensus.ReplicatedLog;
+import dev.tidemark.home.flow.CommitTimeline;
+import dev.tidemark.home.leader.LeaderService;
+import dev.tidemark.home.sequencer.LeaderTerm;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.transport.RoleContext;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@code log} role: a member of the Raft group with its document store, channel history and sequencer. */
+public final class HomeRole implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HomeRole.class);
+    private static final long MAX_DOCUMENT_BYTES_LIMIT = ReplicatedLog.MAX_PAYLOAD_BYTES - (1 << 20);
+    private static final long MIN_STORE_MEMORY_BYTES = 32 << 20;
+    private static final Duration CHANNEL_SYNC_TIMEOUT = Duration.ofSeconds(10);
+
+    private final RoleContext context;
+    private final int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 2, 12);
+    private final SecureRandom random = new SecureRandom();
+    private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
+    private final ThreadEventLoop sequencerLoop = new ThreadEventLoop("home-sequencer");
+    private final ExecutorService workers;
+    private final HomeChannel channel;
+    private final DocumentStore store;
+    private final LeaderService leaderService;
+    private final BackfillService backfillService;
+    private final HomeStateMachine stateMachine;
+
+    private HomeRole(RoleContext context, Path directory) {
+        this.context = context;
+        // The sequencer bounds the queue, by its slices and its uncommitted batches.
+        workers = new ThreadPoolExecutor(
+                workerCount,
+                workerCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("home-worker-", 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        channel = HomeChannel.open(context, directory.resolve("channel"));
+        store = new DocumentStore(
+                directory.resolve("store"),
+                context.getTopology(),
+                computeStoreMemory(context.settings()),
+                this::syncChannel,
+                this::rejoinAfterCorruption);
+        CommitTimeline timeline = new CommitTimeline(context.loop().getNanoTime());
+        leaderService = new LeaderService(
+                context, sequencerLoop, store, timeline, () -> findLog().flatMap(ReplicatedLog::findLeader));
+        backfillService = new BackfillService(context, store);
+        stateMachine = new HomeStateMachine(context, store, channel, timeline, new TermForwarder());
+        context.endpoint().onRequest(ReadinessProbe.class, context.loop(), (_, _) -> {
+            boolean recovered = !store.isCorrupt()
+                    && findLog().filter(ReplicatedLog::isRecovered).isPresent();
+            return CompletableFuture.completedFuture(new ReadinessProbe.Readiness(recovered));
+        });
+    }
+
+    /** Opens the node's state in {@code directory} and joins the group, without waiting for its other members. */
+    public static HomeRole start(RoleContext context, Path directory) {
+        long maxDocumentBytes = context.settings().get(CoreSettings.MAX_DOCUMENT_BYTES);
+        if (maxDocumentBytes > MAX_DOCUMENT_BYTES_LIMIT) {
+            throw new IllegalArgumentException("setting [" + CoreSettings.MAX_DOCUMENT_BYTES.key()
+                    + "]: expected at most " + MAX_DOCUMENT_BYTES_LIMIT + " bytes, got " + maxDocumentBytes);
+        }
+        HomeRole role = new HomeRole(context, directory);
+        role.log.complete(RaftReplicatedLog.start(context, directory.resolve("raft"), role.stateMachine));
+        return role;
+    }
+
+    private static long computeStoreMemory(Settings settings) {
+        long configuredBytes = settings.get(HomeSettings.STORE_MEMORY);
+        return Math.max(
+                configuredBytes > 0 ? configuredBytes : Runtime.getRuntime().maxMemory() / 2, MIN_STORE_MEMORY_BYTES);
+    }
+
+    private Optional<ReplicatedLog> findLog() {
+        return log.isDone() ? Optional.of(log.join()) : Optional.empty();
+    }
+
+    /**
+     * Raft does not replay what the store has flushed, so the channel's log must be durable first. If its disk does
+     * not respond, a crash leaves a hole in it, which it fills from another log node.
+     */
+    private void syncChannel() {
+        channel.sync()
+                .orTimeout(CHANNEL_SYNC_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((_, failure) -> {
+                    if (failure != null) {
+                        LOG.warn("flushing the document store ahead of the channel's log: {}", failure.toString());
+                    }
+                    return true;
+                })
+                .join();
+    }
+
+    private void rejoinAfterCorruption(String reason) {
+        LOG.error("{}; this node restores the store from another log node", reason);
+        context.metrics().counter("tidemark.home.store.corruptions").increment();
+        log.thenAccept(started -> started.rejoinAsEmpty(reason));
+    }
+
+    @Override
+    public void close() {
+        log.join().close();
+        backfillService.close();
+        workers.shutdown();
+        sequencerLoop.execute(sequencerLoop::close);
+        stateMachine.close();
+        store.close();
+        channel.close();
+    }
+
+    private final class TermForwarder implements HomeStateMachine.TermListener {
+        @Override
+        public void onTermStarted(long term, AppliedState applied) {
+            LOG.info("leading term {} after seqNo {}", term, applied.seqNo());
+            leaderService.startTerm(
+                    new LeaderTerm(
+                            log.join(),
+                            term,
+                            random.nextLong(),
+                            context.settings(),
+                            sequencerLoop,
+                            workers,
+                            workerCount),
+                    applied);
+        }
+
+        @Override
+        public void onTermEnded() {
+            leaderService.endTerm();
+        }
+    }
+}
