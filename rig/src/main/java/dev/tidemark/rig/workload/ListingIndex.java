@@ -1,0 +1,54 @@
+package dev.tidemark.rig.workload;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.rig.client.RestRequest;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The index that holds the listings: its paths, settings and mappings. */
+public record ListingIndex(String name) {
+    private static final String MAPPINGS = """
+            {"properties": {
+              "title": {"type": "text"},
+              "description": {"type": "text"},
+              "category": {"type": "keyword"},
+              "brand": {"type": "keyword"},
+              "condition": {"type": "keyword"},
+              "seller": {"type": "keyword"},
+              "price": {"type": "integer"},
+              "created": {"type": "date"},
+              "location": {"type": "geo_point"}}}""";
+
+    /** Returns the index's path followed by {@code suffix}, such as {@code /_search}. */
+    public String getPath(String suffix) {
+        return "/" + RestRequest.encodeSegment(name) + suffix;
+    }
+
+    /** Returns the request that creates the index. A null {@code replicaCount} leaves the cluster's default. */
+    public RestRequest createIndexRequest(
+            int shardCount, @Nullable Integer replicaCount, Map<String, String> extraSettings) {
+        ObjectNode body = createLayout(shardCount, replicaCount);
+        extraSettings.forEach(body.withObjectProperty("settings")::put);
+        return RestRequest.create("PUT", getPath(""), body);
+    }
+
+    /** Returns a rebuild's body whose mapping stems descriptions. No search of the workload depends on that. */
+    public static ObjectNode createRebuildBody(int shardCount, @Nullable Integer replicaCount, String source) {
+        ObjectNode body = createLayout(shardCount, replicaCount).put("source", source);
+        body.withObject("/mappings/properties/description").put("analyzer", "english");
+        return body;
+    }
+
+    private static ObjectNode createLayout(int shardCount, @Nullable Integer replicaCount) {
+        ObjectNode body = Json.MAPPER.createObjectNode();
+        ObjectNode settings = body.putObject("settings")
+                .put("number_of_shards", shardCount)
+                .put("sort.field", "created")
+                .put("sort.order", "desc");
+        if (replicaCount != null) {
+            settings.put("number_of_replicas", replicaCount);
+        }
+        return body.set("mappings", Json.MAPPER.readTree(MAPPINGS));
+    }
+}

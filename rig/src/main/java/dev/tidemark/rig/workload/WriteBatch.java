@@ -1,0 +1,7 @@
+package dev.tidemark.rig.workload;
+
+import dev.tidemark.rig.client.RestRequest;
+import java.util.List;
+
+/** The writes of one request. */
+public record WriteBatch(List<Write> writes, boolean bulk, RestRequest request) {}
