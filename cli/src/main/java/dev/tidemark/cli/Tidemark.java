@@ -28,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             NodeCommand.class,
             LocalCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Tidemark {

@@ -56,7 +56,8 @@ public record WriteResult(int status, long seqNo, long version, String error) {
         List<WriteResult> results = new ArrayList<>(writeCount);
         try {
             if (bulk) {
-                List<Map<String, Item>> items = Json.MAPPER.readValue(response.body(), Bulk.class).items();
+                List<Map<String, Item>> items =
+                        Json.MAPPER.readValue(response.body(), Bulk.class).items();
                 if (items != null) {
                     items.forEach(entry -> entry.values().forEach(item -> results.add(toResult(item, NO_RESPONSE))));
                 }

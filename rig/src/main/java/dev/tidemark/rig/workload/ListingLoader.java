@@ -28,7 +28,8 @@ public final class ListingLoader {
         AtomicLong savedCount = new AtomicLong();
         AtomicLong loggedInterval = new AtomicLong();
         ParallelTasks.runAll(Math.ceilDiv(slotCount, BULK_SIZE), CONCURRENT_BULKS, bulkIndex -> {
-            List<Write> writes = IntStream.range(bulkIndex * BULK_SIZE, Math.min(slotCount, (bulkIndex + 1) * BULK_SIZE))
+            List<Write> writes = IntStream.range(
+                            bulkIndex * BULK_SIZE, Math.min(slotCount, (bulkIndex + 1) * BULK_SIZE))
                     .mapToObj(slot -> new Write(Write.Kind.CREATE, slot, 0))
                     .toList();
             writer.writeItems(writes, encoder::encodeBulk, (write, result, maybeRepeated) -> {
@@ -41,7 +42,8 @@ public final class ListingLoader {
             long elapsedNanos = System.nanoTime() - startNanos;
             long interval = elapsedNanos / PROGRESS_INTERVAL_NANOS;
             if (loggedInterval.getAndAccumulate(interval, Math::max) < interval || count == slotCount) {
-                log.accept("loaded %,d of %,d listings, %,.0f/s".formatted(count, slotCount, count * 1e9 / elapsedNanos));
+                log.accept(
+                        "loaded %,d of %,d listings, %,.0f/s".formatted(count, slotCount, count * 1e9 / elapsedNanos));
             }
         });
     }
@@ -52,8 +54,11 @@ public final class ListingLoader {
         long lastCount = -1;
         long changeNanos = System.nanoTime();
         for (int attempt = 0; ; attempt++) {
-            RestResponse response = region.executeWithRetries(RestRequest.create("GET", index.getPath("/_count")), timeout);
-            long count = response.status() == 404 ? -1 : response.requireJson().path("count").asLong(-1);
+            RestResponse response =
+                    region.executeWithRetries(RestRequest.create("GET", index.getPath("/_count")), timeout);
+            long count = response.status() == 404
+                    ? -1
+                    : response.requireJson().path("count").asLong(-1);
             if (count == expectedCount) {
                 return;
             }

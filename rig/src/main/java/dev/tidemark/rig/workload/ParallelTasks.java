@@ -20,12 +20,15 @@ public final class ParallelTasks {
     /** Runs the tasks from 0 to {@code taskCount - 1}. The first failure interrupts the others and is thrown. */
     public static void runAll(int taskCount, int threadCount, Task task) throws IOException {
         AtomicInteger nextIndex = new AtomicInteger();
-        ExecutorService executor = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+        ExecutorService executor =
+                Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
         CompletionService<Boolean> workers = new ExecutorCompletionService<>(executor);
         try {
             for (int worker = 0; worker < threadCount; worker++) {
                 workers.submit(() -> {
-                    for (int index = nextIndex.getAndIncrement(); index < taskCount; index = nextIndex.getAndIncrement()) {
+                    for (int index = nextIndex.getAndIncrement();
+                            index < taskCount;
+                            index = nextIndex.getAndIncrement()) {
                         task.run(index);
                     }
                     return true;

@@ -66,7 +66,10 @@ public final class SearchGenerator {
             return createQuery(kind, false, random);
         }
         int rank = Objects.requireNonNull(poolSamplers.get(kind)).sampleRank(random);
-        return createQuery(kind, true, Seeds.createRandom(listings.getSeed(), POOL_STREAM, kind.name().hashCode(), rank));
+        return createQuery(
+                kind,
+                true,
+                Seeds.createRandom(listings.getSeed(), POOL_STREAM, kind.name().hashCode(), rank));
     }
 
     private SearchQuery createQuery(Kind kind, boolean repeated, SplittableRandom random) {
@@ -104,11 +107,14 @@ public final class SearchGenerator {
         }
         int min = ROUND_PRICES[Math.max(0, upperIndex - 1 - random.nextInt(2))];
         int max = ROUND_PRICES[Math.min(ROUND_PRICES.length - 1, upperIndex + random.nextInt(2))];
-        return round ? new Range(min, max) : new Range(random.nextInt(min / 2, price + 1), random.nextInt(max, 2 * max));
+        return round
+                ? new Range(min, max)
+                : new Range(random.nextInt(min / 2, price + 1), random.nextInt(max, 2 * max));
     }
 
     /** Returns a range that starts in the older half of the loaded listings and includes every new one. */
     private static Range createDateRange(SplittableRandom random) {
-        return new Range(LOAD_EPOCH_MILLIS - random.nextLong(YEAR_MILLIS / 2, YEAR_MILLIS), LOAD_EPOCH_MILLIS + YEAR_MILLIS);
+        return new Range(
+                LOAD_EPOCH_MILLIS - random.nextLong(YEAR_MILLIS / 2, YEAR_MILLIS), LOAD_EPOCH_MILLIS + YEAR_MILLIS);
     }
 }

@@ -62,13 +62,12 @@ public record SearchQuery(
         String match = titleWords.isEmpty()
                 ? ""
                 : "{\"match\":{\"title\":{\"query\":\"" + String.join(" ", titleWords) + "\",\"operator\":\"and\"}}}";
-        String suffix =
-                switch (kind) {
-                    case TWO_WORDS_BY_SCORE -> "";
-                    case WORD_BY_DATE, CATEGORY_BY_DATE -> ",\"sort\":[{\"created\":\"desc\"}]";
-                    case WORD_BY_PRICE -> ",\"sort\":[{\"price\":\"asc\"}]";
-                    case BRAND_FACET -> ",\"aggs\":{\"brands\":{\"terms\":{\"field\":\"brand\"}}}";
-                };
+        String suffix = switch (kind) {
+            case TWO_WORDS_BY_SCORE -> "";
+            case WORD_BY_DATE, CATEGORY_BY_DATE -> ",\"sort\":[{\"created\":\"desc\"}]";
+            case WORD_BY_PRICE -> ",\"sort\":[{\"price\":\"asc\"}]";
+            case BRAND_FACET -> ",\"aggs\":{\"brands\":{\"terms\":{\"field\":\"brand\"}}}";
+        };
         return "{\"size\":" + HIT_COUNT + ",\"query\":{\"bool\":{\"must\":[" + match + "],\"filter\":["
                 + String.join(",", filters) + "]}}" + suffix + "}";
     }

@@ -21,13 +21,12 @@ public record WriteEncoder(ListingGenerator listings, ListingIndex index, Partit
     RestRequest encodeBulk(List<Write> writes) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream(writes.size() * 512);
         for (Write write : writes) {
-            String action =
-                    switch (write.kind()) {
-                        case CREATE -> "create";
-                        case EDIT -> "index";
-                        case PRICE_CHANGE -> "update";
-                        case DELETE -> "delete";
-                    };
+            String action = switch (write.kind()) {
+                case CREATE -> "create";
+                case EDIT -> "index";
+                case PRICE_CHANGE -> "update";
+                case DELETE -> "delete";
+            };
             String header = "{\"" + action + "\":{\"_id\":\"" + partition.toId(write.slot()) + "\"}}\n";
             lines.writeBytes(header.getBytes(StandardCharsets.UTF_8));
             if (write.kind() != Write.Kind.DELETE) {

@@ -27,7 +27,9 @@ class WorkloadTest {
         for (int index = 0; index < sampleCount; index++) {
             counts[sampler.sampleRank(random)]++;
         }
-        double sum = IntStream.rangeClosed(1, size).mapToDouble(rank -> Math.pow(rank, -0.9)).sum();
+        double sum = IntStream.rangeClosed(1, size)
+                .mapToDouble(rank -> Math.pow(rank, -0.9))
+                .sum();
         for (int rank = 0; rank < size; rank++) {
             double expected = sampleCount * Math.pow(rank + 1, -0.9) / sum;
             assertThat((double) counts[rank]).isCloseTo(expected, within(5 * Math.sqrt(expected)));
@@ -40,7 +42,8 @@ class WorkloadTest {
                 .isEqualTo(LISTINGS.createListing(5, 3))
                 .isNotEqualTo(LISTINGS.createListing(5, 4))
                 .isNotEqualTo(new ListingGenerator(8, 1_000_000).createListing(5, 3));
-        assertThat(LISTINGS.createLoadedTitle(5)).isEqualTo(LISTINGS.createListing(5, 0).title());
+        assertThat(LISTINGS.createLoadedTitle(5))
+                .isEqualTo(LISTINGS.createListing(5, 0).title());
         double meanBytes = IntStream.range(0, 5000)
                 .map(id -> Json.MAPPER.writeValueAsBytes(LISTINGS.createListing(id, 0)).length)
                 .average()
@@ -53,8 +56,10 @@ class WorkloadTest {
         WriteEncoder encoder = new WriteEncoder(LISTINGS, new ListingIndex("listings"), Partition.ALL);
         WriteGenerator generator = new WriteGenerator(
                 encoder, IntStream.range(0, 1000).toArray(), 1000, 1, 30_000, new SplittableRandom(1));
-        List<WriteBatch> batches = Stream.generate(generator::createBatch).limit(20_000).toList();
-        List<Write> writes = batches.stream().flatMap(batch -> batch.writes().stream()).toList();
+        List<WriteBatch> batches =
+                Stream.generate(generator::createBatch).limit(20_000).toList();
+        List<Write> writes =
+                batches.stream().flatMap(batch -> batch.writes().stream()).toList();
         BitSet liveSlots = new BitSet();
         liveSlots.set(0, 1000);
         for (Write write : writes) {
@@ -62,9 +67,14 @@ class WorkloadTest {
             liveSlots.set(write.slot(), write.kind() != Write.Kind.DELETE);
         }
         assertThat(Stream.of(Write.Kind.values())
-                        .map(kind -> Math.round(100.0 * writes.stream().filter(write -> write.kind() == kind).count() / writes.size())))
+                        .map(kind -> Math.round(100.0
+                                * writes.stream()
+                                        .filter(write -> write.kind() == kind)
+                                        .count()
+                                / writes.size())))
                 .containsExactly(15L, 20L, 50L, 15L);
-        assertThat(batches.stream().filter(batch -> !batch.bulk()).count()).isCloseTo(writes.size() / 10L, withinPercentage(8));
+        assertThat(batches.stream().filter(batch -> !batch.bulk()).count())
+                .isCloseTo(writes.size() / 10L, withinPercentage(8));
         assertThat(generator.getRequestsPerSecond()).isCloseTo(3270, within(0.01));
     }
 
@@ -72,14 +82,20 @@ class WorkloadTest {
     void searchesFollowTheMixAndOnlyThePoolRepeats() {
         SearchGenerator generator = new SearchGenerator(LISTINGS);
         SplittableRandom random = new SplittableRandom(1);
-        List<SearchQuery> queries = Stream.generate(() -> generator.createQuery(random)).limit(100_000).toList();
+        List<SearchQuery> queries = Stream.generate(() -> generator.createQuery(random))
+                .limit(100_000)
+                .toList();
         for (SearchQuery.Kind kind : SearchQuery.Kind.values()) {
             assertThat(queries.stream().filter(query -> query.kind() == kind).count())
                     .isCloseTo(kind.percent * 1000L, withinPercentage(5));
         }
-        List<String> unique = queries.stream().filter(query -> !query.repeated()).map(SearchQuery::toJson).toList();
+        List<String> unique = queries.stream()
+                .filter(query -> !query.repeated())
+                .map(SearchQuery::toJson)
+                .toList();
         assertThat(unique).hasSizeBetween(49_000, 51_000).doesNotHaveDuplicates();
-        assertThat(queries.stream().filter(SearchQuery::repeated).distinct().count()).isLessThan(25_000);
+        assertThat(queries.stream().filter(SearchQuery::repeated).distinct().count())
+                .isLessThan(25_000);
     }
 
     @Test
@@ -87,7 +103,10 @@ class WorkloadTest {
         long startNanos = System.nanoTime() - Duration.ofSeconds(10).toNanos();
         List<Long> offsets = new ArrayList<>();
         OpenLoop.createPeriodic(startNanos, Duration.ofNanos(10))
-                .run(Duration.ofNanos(35), () -> "", (request, scheduledNanos) -> offsets.add(scheduledNanos - startNanos));
+                .run(
+                        Duration.ofNanos(35),
+                        () -> "",
+                        (request, scheduledNanos) -> offsets.add(scheduledNanos - startNanos));
         assertThat(offsets).containsExactly(10L, 20L, 30L);
     }
 }

@@ -1,0 +1,33 @@
+package dev.tidemark.rig.bench;
+
+import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.workload.ListingGenerator;
+import dev.tidemark.rig.workload.ListingIndex;
+import java.util.function.Consumer;
+
+/** What every phase of one bench process shares. {@code log} takes progress lines. */
+record BenchContext(
+        BenchOptions options,
+        Targets targets,
+        ProcessGroup group,
+        Assignment assignment,
+        RestClient client,
+        ListingGenerator listings,
+        Consumer<String> log) {
+    ListingIndex getIndex() {
+        return new ListingIndex(options.indexName);
+    }
+
+    RestTarget openRegion(String region) {
+        return client.openTarget(targets.getGateways(region));
+    }
+
+    RestTarget openHome() {
+        return openRegion(targets.home());
+    }
+
+    StateComparison createComparison(String region, Checks checks) {
+        return new StateComparison(region, openRegion(region), getIndex(), listings, checks, options.settleTimeout);
+    }
+}

@@ -1,0 +1,269 @@
+package dev.tidemark.rig.bench;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of {@code bench}. Results of different versions are compared, so names and defaults must not change. */
+public final class BenchOptions {
+    enum ProcessRole {
+        WRITE,
+        SEARCH,
+        PROBE
+    }
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "A local cluster's directory.")
+    @Nullable
+    Path clusterDirectory;
+
+    @Option(names = "--endpoints", paramLabel = "FILE", description = "A file in the format of endpoints.json.")
+    @Nullable
+    Path endpointsFile;
+
+    @Option(
+            names = "--url",
+            paramLabel = "REGION=URL[,URL]",
+            description = "A region's gateways; the first region is home.")
+    Map<String, String> urlsByRegion = new LinkedHashMap<>();
+
+    @Option(names = "--opensearch", description = "The target is plain OpenSearch: no lag and no watermark checks.")
+    boolean openSearch;
+
+    @Option(names = "--index", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
+    String indexName = "listings";
+
+    @Option(names = "--listings", paramLabel = "N", description = "Listings to load. Default: ${DEFAULT-VALUE}.")
+    int listingCount = 100_000;
+
+    @Option(names = "--shards", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int shardCount = 2;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "number_of_replicas. Default: the cluster's.")
+    @Nullable
+    Integer replicaCount;
+
+    @Option(names = "--index-setting", paramLabel = "KEY=VALUE", description = "A further setting of the new index.")
+    Map<String, String> indexSettings = new LinkedHashMap<>();
+
+    @Option(names = "--replace-index", description = "Delete the index first if it exists.")
+    boolean replaceIndex;
+
+    @Option(names = "--load-only", description = "Load the listings and stop.")
+    boolean loadOnly;
+
+    @Option(names = "--skip-load", description = "Use an index that an earlier run with the same --seed loaded.")
+    boolean skipLoad;
+
+    @Option(
+            names = "--state",
+            paramLabel = "FILE",
+            description = "Saves the listings' state, so that --skip-load can follow a run that wrote.")
+    @Nullable
+    Path stateFile;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "N",
+            description = "Seed of the listings and the query pool. Default: ${DEFAULT-VALUE}.")
+    long seed = 1;
+
+    @Option(
+            names = "--traffic-seed",
+            paramLabel = "N",
+            description = "Seed of the requests. Default: --seed; random with --skip-load.")
+    @Nullable
+    Long trafficSeed;
+
+    @Option(
+            names = "--write-rate",
+            paramLabel = "N",
+            description = "Writes per second, in all. Default: ${DEFAULT-VALUE}.")
+    int writeRate = 2_000;
+
+    @Option(
+            names = "--search-rate",
+            paramLabel = "N",
+            description = "Searches per second, in all. Default: ${DEFAULT-VALUE}.")
+    int searchRate = 300;
+
+    @Option(
+            names = "--search-regions",
+            split = ",",
+            paramLabel = "REGION",
+            description = "Regions that get searches, or 'farthest'. Default: all.")
+    List<String> searchRegions = new ArrayList<>();
+
+    @Option(names = "--warm-up", paramLabel = "TIME", description = "Unmeasured traffic before the run. Default: 10s.")
+    Duration warmUp = Duration.ofSeconds(10);
+
+    @Option(names = "--duration", paramLabel = "TIME", description = "The measured run. Default: 30s.")
+    Duration duration = Duration.ofSeconds(30);
+
+    @Option(names = "--max-lag", paramLabel = "TIME", description = "A longer lag is a violation. Default: 3s.")
+    Duration maxLag = Duration.ofSeconds(3);
+
+    @Option(names = "--stale-after", paramLabel = "TIME", description = "The cluster's stale_after. Default: 60s.")
+    Duration staleAfter = Duration.ofSeconds(60);
+
+    @Option(
+            names = "--settle-timeout",
+            paramLabel = "TIME",
+            description = "Longest wait for the cluster before and after the run. Default: 2m.")
+    Duration settleTimeout = Duration.ofMinutes(2);
+
+    @Option(names = "--allow-failures", description = "Failed requests are no violation. --kill implies it.")
+    boolean allowFailures;
+
+    @Option(
+            names = "--check-ratio",
+            paramLabel = "R",
+            description = "Share of searches whose hits are checked. Default: ${DEFAULT-VALUE}.")
+    double checkRatio = 0.1;
+
+    @Option(
+            names = "--compare-ratio",
+            paramLabel = "R",
+            description = "Share of listings compared in each region at the end. Default: ${DEFAULT-VALUE}.")
+    double compareRatio = 1;
+
+    @Option(
+            names = "--rebuild-at",
+            paramLabel = "TIME",
+            description = "Starts a rebuild this long into the measured run.")
+    @Nullable
+    Duration rebuildAt;
+
+    @Option(names = "--rebuild-shards", paramLabel = "N", description = "Default: one more than --shards.")
+    @Nullable
+    Integer rebuildShardCount;
+
+    @Option(
+            names = "--rebuild-mappings",
+            paramLabel = "FILE",
+            description = "Default: descriptions get the english analyzer.")
+    @Nullable
+    Path rebuildMappingsFile;
+
+    @Option(names = "--rebuild-source", paramLabel = "auto|home|local", description = "Default: ${DEFAULT-VALUE}.")
+    String rebuildSource = "auto";
+
+    @Option(
+            names = "--outage-at",
+            paramLabel = "TIME",
+            description = "Cuts a region off this long into the measured run. Without --dir, expects you to.")
+    @Nullable
+    Duration outageAt;
+
+    @Option(names = "--outage-duration", paramLabel = "TIME", description = "Default: 10s.")
+    Duration outageDuration = Duration.ofSeconds(10);
+
+    @Option(names = "--outage-region", paramLabel = "REGION", description = "Default: ${DEFAULT-VALUE}.")
+    String outageRegion = Targets.FARTHEST;
+
+    @Option(
+            names = "--kill",
+            paramLabel = "NODE@TIME",
+            description = "Kills 'leader', 'relay', 'index' or a named node. Needs --dir.")
+    List<String> kills = new ArrayList<>();
+
+    @Option(
+            names = "--restart-after",
+            paramLabel = "TIME",
+            description = "Restarts a killed node after this. Default: 5s.")
+    Duration restartAfter = Duration.ofSeconds(5);
+
+    @Option(names = "--cpu-pid", paramLabel = "NAME=PID", description = "Also reports this process's CPU time.")
+    Map<String, Long> cpuProcessIds = new LinkedHashMap<>();
+
+    @Option(names = "--csv", paramLabel = "FILE", description = "Writes a time series with one row per second.")
+    @Nullable
+    Path csvFile;
+
+    @Option(
+            names = "--processes",
+            paramLabel = "N",
+            description = "Number of cooperating bench processes. Default: ${DEFAULT-VALUE}.")
+    int processCount = 1;
+
+    @Option(
+            names = "--process",
+            paramLabel = "I",
+            description = "This process's number, from 0. Default: ${DEFAULT-VALUE}.")
+    int processIndex;
+
+    @Option(names = "--coordinator", paramLabel = "HOST:PORT", description = "The address on which process 0 listens.")
+    @Nullable
+    String coordinator;
+
+    @Option(
+            names = "--region",
+            paramLabel = "REGION",
+            description = "The only region that this process serves. Default: all.")
+    @Nullable
+    String localRegion;
+
+    @Option(
+            names = "--roles",
+            split = ",",
+            paramLabel = "ROLE",
+            description = "Of write, search and probe. Default: all.")
+    List<ProcessRole> roles = new ArrayList<>();
+
+    void validate() {
+        require(listingCount >= 100, "--listings must be at least 100, got " + listingCount);
+        require(writeRate >= 0 && searchRate >= 0, "--write-rate and --search-rate must not be negative");
+        require(
+                warmUp.toNanosPart() == 0 && duration.toNanosPart() == 0,
+                "--warm-up and --duration must be whole seconds");
+        require(duration.isPositive() && duration.toDays() == 0, "--duration must be between 1s and 24h");
+        require(!(skipLoad && (loadOnly || replaceIndex)), "--skip-load excludes --load-only and --replace-index");
+        require(checkRatio >= 0 && checkRatio <= 1, "--check-ratio must be between 0 and 1, got " + checkRatio);
+        require(compareRatio >= 0 && compareRatio <= 1, "--compare-ratio must be between 0 and 1, got " + compareRatio);
+        require(processIndex >= 0 && processIndex < processCount, "--process must be from 0 to --processes - 1");
+        require(kills.isEmpty() || clusterDirectory != null, "--kill needs a local cluster's --dir");
+        require(rebuildAt == null || rebuildAt.compareTo(duration) < 0, "--rebuild-at must be less than --duration");
+        require(
+                outageAt == null || outageAt.plus(outageDuration).compareTo(duration) <= 0,
+                "--outage-at plus --outage-duration must not exceed --duration");
+        require(
+                List.of("auto", "home", "local").contains(rebuildSource),
+                "--rebuild-source must be auto, home or local");
+        require(!openSearch || (rebuildAt == null && outageAt == null), "--opensearch excludes rebuilds and outages");
+    }
+
+    static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
+    }
+
+    boolean hasRole(ProcessRole role) {
+        return roles.isEmpty() || roles.contains(role);
+    }
+
+    /** Returns the flags that every process of a run must share, under their names in the report. */
+    Map<String, String> getSharedFlags() {
+        Map<String, String> flags = new LinkedHashMap<>();
+        flags.put("index", indexName);
+        flags.put("listings", String.valueOf(listingCount));
+        flags.put("seed", String.valueOf(seed));
+        flags.put("write-rate", String.valueOf(writeRate));
+        flags.put("search-rate", String.valueOf(searchRate));
+        flags.put("search-regions", searchRegions.toString());
+        flags.put("warm-up", warmUp.toString());
+        flags.put("duration", duration.toString());
+        flags.put("max-lag", maxLag.toString());
+        flags.put("load-only", String.valueOf(loadOnly));
+        flags.put("skip-load", String.valueOf(skipLoad));
+        flags.put("opensearch", String.valueOf(openSearch));
+        flags.put("outage-at", String.valueOf(outageAt));
+        flags.put("outage-duration", outageDuration.toString());
+        flags.put("outage-region", outageRegion);
+        return flags;
+    }
+}

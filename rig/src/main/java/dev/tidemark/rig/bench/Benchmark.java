@@ -1,0 +1,224 @@
+package dev.tidemark.rig.bench;
+
+import dev.tidemark.rig.bench.Checks.Check;
+import dev.tidemark.rig.client.Credentials;
+import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestResponse;
+import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.workload.ListingGenerator;
+import dev.tidemark.rig.workload.ListingLoader;
+import dev.tidemark.rig.workload.ParallelTasks;
+import dev.tidemark.rig.workload.Partition;
+import dev.tidemark.rig.workload.SearchGenerator;
+import dev.tidemark.rig.workload.Seeds;
+import dev.tidemark.rig.workload.WriteEncoder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One bench process from start to end: load, traffic, final comparison and report. */
+public final class Benchmark {
+    private static final long WRITE_STREAM = 10;
+    private static final int MAX_IO_THREADS = 4;
+
+    record ProcessResult(
+            List<Measurements.EncodedHistogram> histograms, List<Checks.Summary> checks, TrafficRun.Outcome outcome) {}
+
+    private final BenchContext context;
+    private final BenchOptions options;
+    private final Checks checks = new Checks();
+
+    private Benchmark(BenchContext context) {
+        this.context = context;
+        this.options = context.options();
+    }
+
+    /** Prints the report to {@code output} and progress to {@code log}. Returns false if any check failed. */
+    public static boolean run(BenchOptions options, PrintWriter output, Consumer<String> log)
+            throws IOException, InterruptedException {
+        options.validate();
+        Stream.of(options.csvFile, options.stateFile).forEach(Benchmark::requireParentDirectory);
+        Targets targets = Targets.resolve(options);
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_IO_THREADS);
+        try (RestClient client = new RestClient(threadCount, Credentials.NONE);
+                ProcessGroup group = ProcessGroup.join(options)) {
+            Assignment assignment = Assignment.negotiate(options, targets, group);
+            ListingGenerator listings = new ListingGenerator(options.seed, options.listingCount);
+            return new Benchmark(new BenchContext(options, targets, group, assignment, client, listings, log))
+                    .runPhases(output);
+        }
+    }
+
+    private static void requireParentDirectory(@Nullable Path file) {
+        Path directory = file == null ? null : file.toAbsolutePath().getParent();
+        BenchOptions.require(
+                directory == null || Files.isDirectory(directory), "directory " + directory + " does not exist");
+    }
+
+    private boolean runPhases(PrintWriter output) throws IOException, InterruptedException {
+        RunEvents events = new RunEvents(options, context.targets(), context.openHome(), context.log());
+        long loadStartNanos = System.nanoTime();
+        PartitionState state = prepareListings();
+        Report report = new Report(context, (System.nanoTime() - loadStartNanos) / 1e9);
+        if (options.loadOnly) {
+            report.print(output);
+            return true;
+        }
+        WriteLoad writeLoad = state == null
+                ? null
+                : new WriteLoad(
+                        createEncoder(state.partition()),
+                        state,
+                        options,
+                        Seeds.createRandom(
+                                context.assignment().trafficSeed(),
+                                WRITE_STREAM,
+                                state.partition().index()));
+        SearchGenerator queries = new SearchGenerator(context.listings());
+        RunClock clock = RunClock.agreeOnStart(context.group(), options);
+        Recorder recorder =
+                new Recorder(clock, new Measurements(), checks, options.allowFailures || !options.kills.isEmpty());
+        context.log()
+                .accept("warming up for " + options.warmUp.toSeconds() + " s, then measuring for "
+                        + options.duration.toSeconds() + " s");
+        TrafficRun.Outcome outcome = new TrafficRun(context, recorder, writeLoad).run(queries, events.getEvents());
+        compareFinalState(writeLoad);
+
+        Measurements allMeasurements = new Measurements();
+        Checks allChecks = new Checks();
+        List<ProcessResult> results = context.group()
+                .exchange(
+                        new ProcessResult(recorder.measurements().encodeAll(), checks.getSummaries(), outcome),
+                        ProcessResult.class);
+        for (ProcessResult result : results) {
+            allMeasurements.mergeAll(result.histograms());
+            allChecks.mergeAll(result.checks());
+        }
+        report.addTraffic(allMeasurements);
+        report.addEvents(
+                allMeasurements,
+                events.getRebuildSecondsByRegion(),
+                results.stream().map(ProcessResult::outcome).toList());
+        report.addChecks(allChecks);
+        report.print(output);
+        if (options.csvFile != null) {
+            TimeSeriesFile.write(
+                    options.csvFile, allMeasurements, clock, context.targets().getRegions());
+        }
+        return allChecks.getViolationCount() == 0;
+    }
+
+    /** Returns once every region holds all listings. The result is null in a process that does not write. */
+    private @Nullable PartitionState prepareListings() throws IOException {
+        if (options.processIndex == 0 && !options.skipLoad) {
+            createIndex();
+        }
+        context.group().awaitBarrier();
+        Partition partition = context.assignment().partition();
+        PartitionState state =
+                partition == null ? null : options.skipLoad ? restoreState(partition) : loadListings(partition);
+        long ownCount = state == null ? 0 : state.streamLiveSlots().count();
+        long liveCount = context.group().exchange(ownCount, Long.class).stream().reduce(0L, Long::sum);
+        for (String region : context.assignment().probedRegions()) {
+            ListingLoader.awaitListingCount(
+                    context.getIndex(), context.openRegion(region), liveCount, options.settleTimeout);
+        }
+        context.group().awaitBarrier();
+        return state;
+    }
+
+    private void createIndex() throws IOException {
+        RestTarget home = context.openHome();
+        String path = context.getIndex().getPath("");
+        RestResponse existing = home.executeWithRetries(RestRequest.create("GET", path), options.settleTimeout);
+        if (existing.status() != 404) {
+            existing.requireJson();
+            BenchOptions.require(
+                    options.replaceIndex,
+                    "index [" + options.indexName + "] exists; pass --skip-load, --replace-index or another --index");
+            home.execute(RestRequest.create("DELETE", path)).requireJson();
+        }
+        home.execute(context.getIndex()
+                        .createIndexRequest(options.shardCount, options.replicaCount, options.indexSettings))
+                .requireJson();
+    }
+
+    private PartitionState loadListings(Partition partition) throws IOException {
+        ListingLoader.loadListings(createEncoder(partition), context.openHome(), options.settleTimeout, context.log());
+        PartitionState state = PartitionState.createLoaded(options.seed, options.listingCount, partition);
+        saveState(state);
+        return state;
+    }
+
+    private PartitionState restoreState(Partition partition) throws IOException {
+        PartitionState state = options.stateFile == null
+                ? PartitionState.createLoaded(options.seed, options.listingCount, partition)
+                : PartitionState.readFile(options.stateFile, options.seed, options.listingCount, partition);
+        // The first page holds the most frequently written listings, so any unrecorded run shows there.
+        Checks sampleChecks = new Checks();
+        context.createComparison(context.targets().home(), sampleChecks).compareListings(state, Double.MIN_NORMAL);
+        BenchOptions.require(
+                sampleChecks.getViolationCount() == 0,
+                "index [" + options.indexName
+                        + "] is not in the state that --seed, --listings and --state describe; after a run that wrote, --skip-load needs that run's --state file");
+        return state;
+    }
+
+    private void saveState(PartitionState state) throws IOException {
+        if (options.stateFile != null) {
+            state.writeFile(options.stateFile);
+        }
+    }
+
+    private WriteEncoder createEncoder(Partition partition) {
+        return new WriteEncoder(context.listings(), context.getIndex(), partition);
+    }
+
+    /** Each region is compared by the process that probes it, so that no listing crosses the WAN. */
+    private void compareFinalState(@Nullable WriteLoad writeLoad) throws IOException {
+        PartitionState[] ownStates = writeLoad == null
+                ? new PartitionState[0]
+                : new PartitionState[] {resolveFinalState(writeLoad.getHistory())};
+        List<PartitionState> states = context.group().exchange(ownStates, PartitionState[].class).stream()
+                .flatMap(Arrays::stream)
+                .toList();
+        long liveCount = states.stream()
+                .mapToLong(state -> state.streamLiveSlots().count())
+                .sum();
+        List<String> regions = context.assignment().probedRegions();
+        context.log().accept("comparing %,d listings in %s".formatted(liveCount, regions));
+        ParallelTasks.runAll(regions.size(), regions.size(), index -> {
+            StateComparison comparison = context.createComparison(regions.get(index), checks);
+            try {
+                comparison.refreshRegion();
+                comparison.compareCount(liveCount);
+                for (PartitionState state : states) {
+                    comparison.compareListings(state, options.compareRatio);
+                }
+            } catch (IOException e) {
+                checks.reportViolation(
+                        Check.FINAL_STATE, "cannot compare " + regions.get(index) + ": " + e.getMessage());
+            }
+        });
+    }
+
+    private PartitionState resolveFinalState(WriteHistory history) throws IOException {
+        PartitionState state = history.createFinalState();
+        StateComparison home = context.createComparison(context.targets().home(), checks);
+        try {
+            home.refreshRegion();
+            home.resolveUnknownWrites(history, state);
+        } catch (IOException e) {
+            checks.reportViolation(Check.FINAL_STATE, "cannot resolve writes of unknown outcome: " + e.getMessage());
+        }
+        saveState(state);
+        return state;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tidemark.rig.bench;
+
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.workload.ListingIndex;
+import dev.tidemark.rig.workload.OpenLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
+
+/** Searches one region every 10 ms, open loop, and logs the watermarks that it sees. */
+final class LagProbe {
+    private static final Duration INTERVAL = Duration.ofMillis(10);
+    private static final String QUERY = "{\"size\":1,\"_source\":false,\"track_total_hits\":false}";
+
+    /** One response; the times are run times. */
+    record Observation(long sentTime, long receivedTime, long watermark, long lagMillis) {}
+
+    /** A region's observations in order of receipt, with times that are off by at most {@code clockErrorNanos}. */
+    record Log(String region, long clockErrorNanos, List<Observation> observations) {
+        /** Moves the log to another clock, which adds {@code errorNanos} of uncertainty. */
+        Log shiftTimes(LongUnaryOperator shiftFunction, long errorNanos) {
+            List<Observation> shifted = observations.stream()
+                    .map(seen -> new Observation(
+                            seen.sentTime() + shiftFunction.applyAsLong(seen.sentTime()),
+                            seen.receivedTime() + shiftFunction.applyAsLong(seen.receivedTime()),
+                            seen.watermark(),
+                            seen.lagMillis()))
+                    .toList();
+            return new Log(region, clockErrorNanos + errorNanos, shifted);
+        }
+    }
+
+    private final RegionMonitor monitor;
+    private final Recorder recorder;
+    private final List<Observation> observations = new ArrayList<>();
+    private final AtomicLong maxWatermark = new AtomicLong();
+    private final PendingRequests pendingRequests = new PendingRequests();
+    private final Thread thread;
+
+    /** {@code target} must have one I/O thread, so that responses are logged in order of receipt. */
+    LagProbe(RegionMonitor monitor, RestTarget target, ListingIndex index, Recorder recorder) {
+        this.monitor = monitor;
+        this.recorder = recorder;
+        RestRequest request =
+                RestRequest.create("POST", index.getPath("/_search"), QUERY).withTimeout(Duration.ofSeconds(10));
+        thread = Thread.ofPlatform()
+                .daemon()
+                .name("probe-" + monitor.getRegion())
+                .unstarted(() -> OpenLoop.createPeriodic(recorder.clock().startNanos(), INTERVAL)
+                        .run(
+                                Duration.ofDays(7),
+                                () -> request,
+                                (probe, scheduledNanos) -> pendingRequests.track(
+                                        monitor.sendRead(target, probe, "probe", scheduledNanos, this::logRead))));
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    void cancel() {
+        thread.interrupt();
+    }
+
+    private void logRead(RegionMonitor.Read read) {
+        long receivedTime = recorder.clock().toRunTime(read.response().receivedNanos());
+        long sentTime = recorder.clock().toRunTime(read.response().sentNanos());
+        observations.add(new Observation(sentTime, receivedTime, read.watermark(), read.lagMillis()));
+        maxWatermark.accumulateAndGet(read.watermark(), Math::max);
+        if (read.lagMillis() != RegionMonitor.UNKNOWN) {
+            recorder.measurements()
+                    .recordNanos(
+                            Series.REPORTED_LAG + monitor.getRegion(), receivedTime, read.lagMillis() * 1_000_000, 1);
+        }
+    }
+
+    /** Keeps probing until the watermark reaches {@code seqNo} or {@code deadlineNanos} passes, then stops. */
+    Log finish(long seqNo, long deadlineNanos) throws IOException, InterruptedException {
+        while (maxWatermark.get() < seqNo && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(INTERVAL);
+        }
+        cancel();
+        thread.join();
+        pendingRequests.awaitAll();
+        return new Log(monitor.getRegion(), 0, observations);
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tidemark.rig.bench;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.tidemark.rig.bench.Checks.Check;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestResponse;
+import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.workload.ListingGenerator;
+import dev.tidemark.rig.workload.ListingIndex;
+import dev.tidemark.rig.workload.ParallelTasks;
+import dev.tidemark.rig.workload.Partition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.ObjectReader;
+
+/** Compares one region with the expected state while nothing is being written. */
+record StateComparison(
+        String region,
+        RestTarget target,
+        ListingIndex index,
+        ListingGenerator listings,
+        Checks checks,
+        Duration timeout) {
+    private static final int PAGE_SIZE = 500;
+    private static final int CONCURRENT_PAGES = 8;
+    private static final ObjectReader READER = Hit.createReader(MultiGetBody.class);
+
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record MultiGetBody(@Nullable List<Hit> docs) {}
+
+    /** Makes every saved write searchable in the region. */
+    void refreshRegion() throws IOException {
+        target.executeWithRetries(RestRequest.create("POST", index.getPath("/_refresh")), timeout)
+                .requireJson();
+    }
+
+    /** Learns from this region what became of writes of unknown outcome. Every other region must then agree. */
+    void resolveUnknownWrites(WriteHistory history, PartitionState state) throws IOException {
+        int[] slots = history.getSlotsWithUnknownWrites().stream()
+                .mapToInt(Integer::intValue)
+                .toArray();
+        ParallelTasks.runAll(Math.ceilDiv(slots.length, PAGE_SIZE), CONCURRENT_PAGES, page -> {
+            for (Hit hit : fetchListings(
+                    state.partition(), streamPage(page, slots.length).map(position -> slots[position]))) {
+                int slot = state.partition().toSlot(hit.id());
+                checkListing(history.getExpectation(slot, Long.MAX_VALUE), hit)
+                        .ifPresent(found -> state.setListing(slot, found));
+            }
+        });
+    }
+
+    /** Compares the source and version of the listings, deleted ones included, on evenly spaced pages. */
+    void compareListings(PartitionState state, double ratio) throws IOException {
+        int pageCount = Math.ceilDiv(state.getSlotCount(), PAGE_SIZE);
+        int comparedPageCount = (int) Math.ceil(pageCount * ratio);
+        ParallelTasks.runAll(comparedPageCount, CONCURRENT_PAGES, task -> {
+            int page = (int) ((long) task * pageCount / comparedPageCount);
+            for (Hit hit : fetchListings(state.partition(), streamPage(page, state.getSlotCount()))) {
+                checkListing(new Expectation(state.getListing(state.partition().toSlot(hit.id())), List.of()), hit);
+            }
+        });
+    }
+
+    /** Finds documents that no generator wrote, and duplicates. */
+    void compareCount(long expectedCount) throws IOException {
+        long count = target.executeWithRetries(RestRequest.create("GET", index.getPath("/_count")), timeout)
+                .requireJson()
+                .path("count")
+                .asLong(-1);
+        checks.verify(
+                Check.FINAL_STATE,
+                count == expectedCount,
+                () -> region + " counts " + count + " listings, expected " + expectedCount);
+    }
+
+    private Optional<ListingState> checkListing(Expectation expectation, Hit hit) {
+        Optional<ListingState> found = expectation.findState(listings, hit);
+        checks.verify(
+                Check.FINAL_STATE,
+                found.isPresent(),
+                () -> region + ": " + expectation.describeMismatch(listings, hit));
+        return found;
+    }
+
+    private static IntStream streamPage(int page, int count) {
+        return IntStream.range(page * PAGE_SIZE, Math.min(count, (page + 1) * PAGE_SIZE));
+    }
+
+    private List<Hit> fetchListings(Partition partition, IntStream slots) throws IOException {
+        List<Long> ids = slots.mapToObj(partition::toId).toList();
+        RestRequest request = RestRequest.create(
+                "POST",
+                index.getPath("/_mget"),
+                Map.of("ids", ids.stream().map(String::valueOf).toList()));
+        RestResponse response = target.executeWithRetries(request, timeout);
+        try {
+            List<Hit> hits = response.isSuccessful()
+                    ? READER.<MultiGetBody>readValue(response.body()).docs()
+                    : null;
+            if (hits == null
+                    || !hits.stream().map(Hit::id).toList().equals(ids)
+                    || hits.stream().anyMatch(hit -> hit.error() != null)) {
+                throw new IOException("_mget in " + region + " did not answer for each of " + ids.size() + " ids: "
+                        + response.describe());
+            }
+            return hits;
+        } catch (JacksonException e) {
+            throw new IOException("_mget in " + region + " returned a malformed body: " + e.getOriginalMessage(), e);
+        }
+    }
+}

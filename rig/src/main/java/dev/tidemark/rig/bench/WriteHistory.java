@@ -1,0 +1,235 @@
+package dev.tidemark.rig.bench;
+
+import dev.tidemark.rig.client.WriteResult;
+import dev.tidemark.rig.workload.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * Every write of a run with its outcome, in 32 bytes each, linked per listing from newest to oldest. From it follows
+ * the exact state of any listing at any watermark. One thread adds writes; any thread completes and reads them.
+ */
+final class WriteHistory {
+    private static final long PENDING = 0;
+    private static final long NOT_SAVED = 1;
+    /** A saved write's outcome is its seq_no plus this. */
+    private static final long SAVED_OFFSET = 2;
+
+    private static final int NONE = -1;
+    private static final Duration MAX_ACKNOWLEDGEMENT_DELAY = Duration.ofMinutes(1);
+
+    private final PartitionState initialState;
+    private final boolean deletesAreFinal;
+    private final Write.Kind[] kinds;
+    private final int[] slots;
+    private final int[] previousIndexes;
+    private final long[] scheduledTimes;
+    private final int[] versions;
+    /** Publishes {@link #versions}. */
+    private final AtomicLongArray outcomes;
+    /** Per slot, the index of the newest write plus 1. Publishes the arrays that {@link #addWrite} fills. */
+    private final AtomicIntegerArray newestIndexes;
+
+    private final Map<Integer, Queue<Write>> unknownWritesBySlot = new ConcurrentHashMap<>();
+    private final AtomicLongArray acknowledgedSeqNos;
+    private final AtomicLong maxLatencyNanos = new AtomicLong();
+    private final AtomicLong maxSeqNo = new AtomicLong();
+    private final AtomicInteger writeCount = new AtomicInteger();
+    private final AtomicInteger completedPrefixLength = new AtomicInteger();
+    private int slotCount;
+
+    /** OpenSearch lets an edit that a delete has overtaken create the document again: {@code deletesAreFinal} false. */
+    WriteHistory(PartitionState initialState, double writesPerSecond, Duration duration, boolean deletesAreFinal) {
+        // The margin exceeds 10 standard deviations of the number of Poisson arrivals at any rate and duration.
+        long capacity = (long) (writesPerSecond * duration.toSeconds() * 1.05) + 100_000;
+        BenchOptions.require(capacity < 1 << 30, "--write-rate times --duration must be below a billion per writer");
+        this.initialState = initialState;
+        this.deletesAreFinal = deletesAreFinal;
+        kinds = new Write.Kind[(int) capacity];
+        slots = new int[kinds.length];
+        previousIndexes = new int[kinds.length];
+        scheduledTimes = new long[kinds.length];
+        versions = new int[kinds.length];
+        outcomes = new AtomicLongArray(kinds.length);
+        slotCount = initialState.getSlotCount();
+        newestIndexes = new AtomicIntegerArray(slotCount + kinds.length / 6);
+        acknowledgedSeqNos = new AtomicLongArray(
+                Math.toIntExact(duration.plus(MAX_ACKNOWLEDGEMENT_DELAY).toMillis()));
+    }
+
+    /** Must precede the sending of {@code write}, in revision order. */
+    void addWrite(Write write, long scheduledTime) {
+        int index = toIndex(write);
+        kinds[index] = write.kind();
+        slots[index] = write.slot();
+        scheduledTimes[index] = scheduledTime;
+        previousIndexes[index] = getNewestIndex(write.slot());
+        slotCount = Math.max(slotCount, write.slot() + 1);
+        newestIndexes.set(write.slot(), index + 1);
+        writeCount.set(index + 1);
+    }
+
+    void completeWrite(Write write, WriteResult result, long receivedTime) {
+        int index = toIndex(write);
+        if (result.isSaved()) {
+            versions[index] = Math.toIntExact(result.version());
+            maxLatencyNanos.accumulateAndGet(receivedTime - scheduledTimes[index], Math::max);
+            maxSeqNo.accumulateAndGet(result.seqNo(), Math::max);
+            long millisecond = Math.ceilDiv(receivedTime, 1_000_000);
+            if (millisecond < acknowledgedSeqNos.length()) {
+                acknowledgedSeqNos.accumulateAndGet((int) millisecond, result.seqNo(), Math::max);
+            }
+        } else if (result.isOutcomeUnknown()) {
+            unknownWritesBySlot
+                    .computeIfAbsent(write.slot(), _ -> new ConcurrentLinkedQueue<>())
+                    .add(write);
+        }
+        outcomes.set(index, result.isSaved() ? result.seqNo() + SAVED_OFFSET : NOT_SAVED);
+    }
+
+    /**
+     * Returns whether a race explains a 404, 409 or 410: the listing's delete has been sent, or it is new and its
+     * create was not acknowledged before {@code write} was scheduled.
+     */
+    boolean isRejectionExplained(Write write) {
+        int newest = getNewestIndex(write.slot());
+        if (write.kind() == Write.Kind.CREATE) {
+            return newest != toIndex(write);
+        }
+        if (kinds[newest] == Write.Kind.DELETE && newest != toIndex(write)) {
+            return true;
+        }
+        if (initialState.getListing(write.slot()).exists()) {
+            return false;
+        }
+        int create = newest;
+        while (previousIndexes[create] != NONE) {
+            create = previousIndexes[create];
+        }
+        return getSavedSeqNo(create) < 0
+                || scheduledTimes[create] + maxLatencyNanos.get() >= scheduledTimes[toIndex(write)];
+    }
+
+    /** Returns whether the first {@code count} writes all have an outcome. */
+    boolean isCompletedThrough(int count) {
+        int length = completedPrefixLength.get();
+        while (length < count && outcomes.get(length) != PENDING) {
+            length++;
+        }
+        return completedPrefixLength.accumulateAndGet(length, Math::max) >= count;
+    }
+
+    /** Exact once every write that was sent before the response with this {@code watermark} has an outcome. */
+    Expectation getExpectation(int slot, long watermark) {
+        int last = NONE;
+        int lastReplacement = NONE;
+        for (int index = getNewestIndex(slot); index != NONE; index = previousIndexes[index]) {
+            // This write and all older ones were acknowledged before lastReplacement was sent, so they precede it.
+            if (lastReplacement != NONE
+                    && scheduledTimes[index] + maxLatencyNanos.get() < scheduledTimes[lastReplacement]) {
+                break;
+            }
+            long seqNo = getSavedSeqNo(index);
+            if (seqNo < 0 || seqNo > watermark) {
+                continue;
+            }
+            if (deletesAreFinal && kinds[index] == Write.Kind.DELETE) {
+                return new Expectation(ListingState.ABSENT, List.of());
+            }
+            if (last == NONE || seqNo > getSavedSeqNo(last)) {
+                last = index;
+            }
+            if (kinds[index] != Write.Kind.PRICE_CHANGE
+                    && (lastReplacement == NONE || seqNo > getSavedSeqNo(lastReplacement))) {
+                lastReplacement = index;
+            }
+        }
+        Queue<Write> unknownWrites = unknownWritesBySlot.get(slot);
+        return new Expectation(
+                toState(slot, last, lastReplacement),
+                unknownWrites == null ? List.of() : new ArrayList<>(unknownWrites));
+    }
+
+    private ListingState toState(int slot, int last, int lastReplacement) {
+        ListingState initial = initialState.getListing(slot);
+        if (last == NONE) {
+            return initial;
+        }
+        if (kinds[last] == Write.Kind.DELETE) {
+            return ListingState.ABSENT;
+        }
+        int contentRevision = lastReplacement == NONE ? initial.contentRevision() : toRevision(lastReplacement);
+        return new ListingState(contentRevision, toRevision(last), versions[last]);
+    }
+
+    /** Returns the state that the saved writes give. Call it after the adding thread has ended. */
+    PartitionState createFinalState() {
+        PartitionState state = initialState.copyResized(slotCount, toRevision(getWriteCount()));
+        for (int slot = 0; slot < slotCount; slot++) {
+            if (getNewestIndex(slot) != NONE) {
+                state.setListing(slot, getExpectation(slot, Long.MAX_VALUE).saved());
+            }
+        }
+        return state;
+    }
+
+    /** Returns, for each millisecond of the run, the highest seq_no that had been acknowledged by then. */
+    long[] getAcknowledgedSeqNosByMillisecond() {
+        long[] seqNos = new long[acknowledgedSeqNos.length()];
+        for (int millisecond = 1; millisecond < seqNos.length; millisecond++) {
+            seqNos[millisecond] = Math.max(seqNos[millisecond - 1], acknowledgedSeqNos.get(millisecond));
+        }
+        return seqNos;
+    }
+
+    Set<Integer> getSlotsWithUnknownWrites() {
+        return unknownWritesBySlot.keySet();
+    }
+
+    boolean areDeletesFinal() {
+        return deletesAreFinal;
+    }
+
+    int getWriteCount() {
+        return writeCount.get();
+    }
+
+    long getMaxSeqNo() {
+        return maxSeqNo.get();
+    }
+
+    /** Returns a negative number unless the write is known to be saved. */
+    long getSavedSeqNo(int index) {
+        return outcomes.get(index) - SAVED_OFFSET;
+    }
+
+    long getScheduledTime(int index) {
+        return scheduledTimes[index];
+    }
+
+    int getSlot(int index) {
+        return slots[index];
+    }
+
+    private int getNewestIndex(int slot) {
+        return slot < newestIndexes.length() ? newestIndexes.get(slot) - 1 : NONE;
+    }
+
+    private int toIndex(Write write) {
+        return write.revision() - initialState.nextRevision();
+    }
+
+    private int toRevision(int index) {
+        return index + initialState.nextRevision();
+    }
+}

@@ -1,0 +1,143 @@
+package dev.tidemark.rig.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.config.Units;
+import dev.tidemark.rig.bench.FakeCluster.Defect;
+import dev.tidemark.rig.workload.ParallelTasks;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
+
+class BenchmarkTest {
+    private static final String COMMON_FLAGS =
+            "--listings 300 --write-rate 300 --search-rate 100 --warm-up 0 --duration 1s --max-lag 30s --check-ratio 1 ";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void passesOnCorrectServerAndResumesFromStateFile() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(Defect.NONE)) {
+            String stateFlag = "--state " + directory.resolve("state");
+            JsonNode report = runBench(cluster, stateFlag + " --csv " + directory.resolve("series.csv"));
+            assertThat(listFailedChecks(report)).isEmpty();
+            assertThat(report.at("/lag/by_region/far/count").asLong())
+                    .isPositive()
+                    .isEqualTo(report.at("/writes/count").asLong());
+            assertThat(report.at("/checks/final_state/checked").asLong()).isGreaterThan(600);
+            assertThat(Files.readAllLines(directory.resolve("series.csv")))
+                    .hasSize(2)
+                    .first()
+                    .asString()
+                    .contains("lag_far_max_ms");
+
+            assertThatThrownBy(() -> runBench(cluster, "")).hasMessageContaining("--replace-index");
+            assertThatThrownBy(() -> runBench(cluster, "--skip-load")).hasMessageContaining("--state");
+            assertThat(listFailedChecks(runBench(cluster, "--skip-load --traffic-seed 2 " + stateFlag)))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void allowsForWritesOfUnknownOutcome() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(Defect.UNKNOWN_OUTCOMES)) {
+            JsonNode report = runBench(cluster, "--allow-failures");
+            assertThat(listFailedChecks(report)).isEmpty();
+            assertThat(report.path("failures").path("write/503").asLong()).isPositive();
+        }
+    }
+
+    @Test
+    void drivesPlainOpenSearch() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(Defect.PLAIN_OPENSEARCH)) {
+            JsonNode report = runBench(cluster, "--opensearch");
+            assertThat(listFailedChecks(report)).isEmpty();
+            assertThat(report.has("lag")).isFalse();
+            assertThat(report.at("/checks/hit_query/checked").asLong()).isPositive();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "UNKNOWN_OUTCOMES, failed_request",
+        "DECREASING_WATERMARK, watermark_order",
+        "DECREASING_GENERATION, generation_order",
+        "WRONG_STALE_LABEL, stale_label",
+        "UNDERSTATED_LAG, lag_bound",
+        "FROZEN_WATERMARK, max_lag",
+        "LOST_PRICE_CHANGES, hit_state sampled_write final_state",
+        "LOST_DELETES, sampled_write final_state",
+        "WRONG_VERSION, sampled_write final_state",
+        "IGNORED_FILTER, hit_query",
+        "REVERSED_SORT, hit_query",
+        "LIVE_DOCUMENT_REJECTED, write_result",
+        "EXTRA_DOCUMENT, final_state"
+    })
+    void detectsPlantedDefect(Defect defect, String expectedChecks) throws Exception {
+        try (FakeCluster cluster = new FakeCluster(defect)) {
+            assertThat(listFailedChecks(runBench(cluster, "--settle-timeout 1s")))
+                    .contains(expectedChecks.split(" ", -1));
+        }
+    }
+
+    @Test
+    void mergesResultsOfSeveralProcesses() throws Exception {
+        int port;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = socket.getLocalPort();
+        }
+        List<String> roleFlags = List.of("--region home", "--region home --roles write", "--region far");
+        JsonNode[] reports = new JsonNode[roleFlags.size()];
+        try (FakeCluster cluster = new FakeCluster(Defect.NONE)) {
+            ParallelTasks.runAll(
+                    reports.length,
+                    reports.length,
+                    index -> reports[index] = runBench(
+                            cluster,
+                            "--processes 3 --coordinator 127.0.0.1:" + port + " --process " + index + " "
+                                    + roleFlags.get(index)));
+        }
+        assertThat(listFailedChecks(reports[0])).isEmpty();
+        assertThat(reports[0].at("/lag/by_region/far/count")).isEqualTo(reports[0].at("/writes/count"));
+        assertThat(reports[0].at("/searches/by_region/far/count").asLong()).isPositive();
+        assertThat(reports[2].get("writes")).isEqualTo(reports[0].get("writes"));
+    }
+
+    private static JsonNode runBench(FakeCluster cluster, String flags) throws IOException, InterruptedException {
+        BenchOptions options = new BenchOptions();
+        String urlFlags = "--url home=" + cluster.getUrl() + " --url far=" + cluster.getUrl() + " ";
+        new CommandLine(options)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Duration.class, Units::parseDuration)
+                .parseArgs((urlFlags + COMMON_FLAGS + flags).strip().split(" ", -1));
+        StringWriter output = new StringWriter();
+        boolean passed = Benchmark.run(options, new PrintWriter(output), _ -> {});
+        System.out.print(output);
+        JsonNode report =
+                Json.MAPPER.readTree(output.toString().lines().toList().getLast());
+        assertThat(passed).isEqualTo(listFailedChecks(report).isEmpty());
+        return report;
+    }
+
+    private static List<String> listFailedChecks(JsonNode report) {
+        return report.path("checks").propertyNames().stream()
+                .filter(name ->
+                        report.path("checks").path(name).path("violations").asLong() > 0)
+                .toList();
+    }
+}
