@@ -28,6 +28,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             NodeCommand.class,
             LocalCommand.class,
+            DemoCommand.class,
+            StatusCommand.class,
+            RebuildCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class,
         })

@@ -29,7 +29,7 @@ public record BulkWriter(RestTarget target, Duration retryTimeout) {
             String lastError = "";
             for (int index = 0; index < results.size(); index++) {
                 WriteResult result = results.get(index);
-                if (result.status() < 0 || RestTarget.isRetryable(result.status())) {
+                if (result.isRetryable()) {
                     retries.add(remaining.get(index));
                     lastError = result.error();
                 } else {

@@ -38,6 +38,11 @@ public record WriteResult(int status, long seqNo, long version, String error) {
         return !isSaved() && (status == NO_RESPONSE || status >= 500);
     }
 
+    /** Returns whether the write failed for a reason that may pass: no response, overload or unavailability. */
+    public boolean isRetryable() {
+        return status < 0 || RestTarget.isRetryable(status);
+    }
+
     /** Returns the status of a request that failed with {@link RequestFailedException}. */
     public static int getFailureStatus(Throwable failure) {
         return failure instanceof RequestFailedException failed && !failed.isOutcomeUnknown() ? NOT_SENT : NO_RESPONSE;

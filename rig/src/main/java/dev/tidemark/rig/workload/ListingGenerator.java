@@ -51,7 +51,7 @@ public final class ListingGenerator {
     private static String[] createVocabulary(SplittableRandom random) {
         Set<String> vocabulary = new LinkedHashSet<>();
         while (vocabulary.size() < WORD_COUNT) {
-            int length = 3 + (int) StrictMath.log10(vocabulary.size() + 1) * 2 / 3 + random.nextInt(5);
+            int length = 3 + ((int) StrictMath.log10(vocabulary.size() + 1)) * 2 / 3 + random.nextInt(5);
             StringBuilder word = new StringBuilder();
             for (int index = 0; index < length; index++) {
                 String letters = index % 2 == 0 ? "bcdfghjklmnprstvwz" : "aeiou";

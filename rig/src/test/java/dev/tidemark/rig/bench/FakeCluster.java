@@ -174,7 +174,7 @@ final class FakeCluster implements AutoCloseable {
         ids.removeIf(id -> !matchesQuery(request.path("query"), id));
         for (JsonNode sort : request.path("sort")) {
             String field = sort.propertyNames().iterator().next();
-            Comparator<String> order = Comparator.comparing(
+            Comparator<String> order = Comparator.comparingLong(
                     id -> toNumber(documents.get(id).source().get(field)));
             ids.sort(
                     sort.get(field).asString().equals("desc") != (defect == Defect.REVERSED_SORT)

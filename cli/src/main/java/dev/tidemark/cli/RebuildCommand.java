@@ -1,0 +1,208 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.channel.ChannelSettings;
+import dev.tidemark.core.Json;
+import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestTarget;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "rebuild",
+        description =
+                "Rebuilds an index under a new layout in every region, and shows the progress. Ctrl-C ends the display, not the rebuild.",
+        sortOptions = false)
+final class RebuildCommand implements Callable<Integer> {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
+
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    UrlOption gateway;
+
+    @Option(names = "--index", required = true, paramLabel = "NAME", description = "The index to rebuild.")
+    String indexName;
+
+    @Option(
+            names = "--file",
+            paramLabel = "FILE",
+            description = "A JSON object with settings and mappings; other options override it.")
+    @Nullable
+    Path bodyFile;
+
+    @Option(names = "--mappings", paramLabel = "FILE", description = "The new mappings, as JSON.")
+    @Nullable
+    Path mappingsFile;
+
+    @Option(names = "--shards", paramLabel = "N", description = "The new number_of_shards.")
+    @Nullable
+    Integer shardCount;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "The new number_of_replicas.")
+    @Nullable
+    Integer replicaCount;
+
+    @Option(names = "--setting", paramLabel = "KEY=VALUE", description = "Another index setting. Repeatable.")
+    Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(
+            names = "--source",
+            paramLabel = "auto|home|local",
+            description = "Where regions read the documents (default: auto).")
+    @Nullable
+    String source;
+
+    @Option(
+            names = "--cutover",
+            paramLabel = "auto|manual",
+            description = "With manual, regions wait for --switch (default: auto).")
+    @Nullable
+    String cutover;
+
+    @Option(
+            names = "--limit",
+            paramLabel = "RATE",
+            description =
+                    "Caps all backfills on each link until changed, such as 50mbit; 0 removes the cap. Alone, it starts no rebuild.")
+    @Nullable
+    String limit;
+
+    @Option(names = "--watch", description = "Shows the current rebuild.")
+    boolean watch;
+
+    @Option(
+            names = "--switch",
+            arity = "0..1",
+            fallbackValue = "",
+            paramLabel = "REGION",
+            description = "Lets a region, or all, cut over once ready.")
+    @Nullable
+    String switchRegion;
+
+    @Option(names = "--abort", description = "Aborts the current rebuild.")
+    boolean abort;
+
+    @Option(names = "--no-wait", description = "Returns without waiting for the rebuild.")
+    boolean noWait;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ObjectNode body = createBody();
+        long actionCount = Stream.of(!body.isEmpty(), watch, switchRegion != null, abort)
+                .filter(chosen -> chosen)
+                .count();
+        if (actionCount > 1) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--watch, --switch, --abort and the options of a new rebuild exclude each other");
+        }
+        LiveDisplay display = new LiveDisplay(spec.commandLine().getOut());
+        try (RestClient client = gateway.createClient()) {
+            RestTarget target = gateway.openTarget(client);
+            if (limit != null) {
+                Map<String, ?> update = Map.of("persistent", Map.of(ChannelSettings.BACKFILL_MAX_RATE.key(), limit));
+                target.execute(RestRequest.create("PUT", "/_cluster/settings", update))
+                        .requireJson();
+                display.printMessage("set " + ChannelSettings.BACKFILL_MAX_RATE.key() + " to " + limit);
+                if (actionCount == 0) {
+                    return ExitCode.OK;
+                }
+            }
+            if (abort) {
+                target.execute(RestRequest.create("DELETE", getPath())).requireJson();
+                display.printMessage("aborted the rebuild of " + indexName);
+                return ExitCode.OK;
+            }
+            if (switchRegion != null) {
+                String query = switchRegion.isEmpty() ? "" : "?region=" + RestRequest.encodeSegment(switchRegion);
+                target.execute(RestRequest.create("POST", getPath() + "/_cutover" + query))
+                        .requireJson();
+            } else if (!watch) {
+                JsonNode started = target.execute(RestRequest.create("POST", getPath(), body))
+                        .requireJson();
+                display.printMessage("building generation " + started.path("generation") + " of " + indexName);
+            }
+            if (!noWait) {
+                awaitRebuild(target, display, body.path("cutover").asString("").equals("manual"));
+            }
+        }
+        return ExitCode.OK;
+    }
+
+    private String getPath() {
+        return "/" + RestRequest.encodeSegment(indexName) + "/_rebuild";
+    }
+
+    private ObjectNode createBody() throws IOException {
+        ObjectNode body = bodyFile == null ? Json.MAPPER.createObjectNode() : JsonFiles.readObject(bodyFile);
+        if (mappingsFile != null) {
+            body.set("mappings", JsonFiles.readObject(mappingsFile));
+        }
+        settings.forEach((key, value) -> body.withObjectProperty("settings").put(key, value));
+        if (shardCount != null) {
+            body.withObjectProperty("settings").put("number_of_shards", shardCount);
+        }
+        if (replicaCount != null) {
+            body.withObjectProperty("settings").put("number_of_replicas", replicaCount);
+        }
+        if (source != null) {
+            body.put("source", source);
+        }
+        if (cutover != null) {
+            body.put("cutover", cutover);
+        }
+        return body;
+    }
+
+    private void awaitRebuild(RestTarget target, LiveDisplay display, boolean manual)
+            throws IOException, InterruptedException {
+        RebuildProgress progress = new RebuildProgress();
+        String awaitedRegion = switchRegion == null || switchRegion.isEmpty() ? null : switchRegion;
+        while (true) {
+            JsonNode status = target.executeWithRetries(RestRequest.create("GET", getPath()), RETRY_TIMEOUT)
+                    .requireJson();
+            List<String> lines = progress.formatRegions(status);
+            String state = (awaitedRegion == null
+                            ? status
+                            : status.path("regions").path(awaitedRegion))
+                    .path("state")
+                    .asString("");
+            String summary = "generation " + status.path("generation") + " is " + state;
+            if (state.equals("failed") || state.equals("aborted")) {
+                display.finishWith(lines);
+                throw new IOException(LiveDisplay.escapeControls(
+                        "the rebuild to generation " + status.path("generation") + " ended as " + state
+                                + (status.hasNonNull("error") ? ": " + status.get("error") : "")));
+            }
+            if (state.equals("active") || (manual && state.equals("ready"))) {
+                display.finishWith(lines);
+                display.printMessage(summary
+                        + (awaitedRegion != null
+                                ? " in " + awaitedRegion
+                                : state.equals("ready") ? "; cut over with --switch [REGION]" : ""));
+                return;
+            }
+            display.updateLines(lines);
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+}

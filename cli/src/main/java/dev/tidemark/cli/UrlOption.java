@@ -1,0 +1,21 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.rig.client.Credentials;
+import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.rig.client.RestTarget;
+import java.net.URI;
+import picocli.CommandLine.Option;
+
+/** How a command reaches a gateway. */
+final class UrlOption {
+    @Option(names = "--url", required = true, paramLabel = "URL", description = "A gateway of any region.")
+    URI url;
+
+    RestClient createClient() {
+        return new RestClient(1, Credentials.NONE);
+    }
+
+    RestTarget openTarget(RestClient client) {
+        return client.openTarget(url);
+    }
+}
