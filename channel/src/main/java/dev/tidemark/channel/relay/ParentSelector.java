@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParentSelector {
     private static final long WARM_UP_NANOS = Duration.ofMillis(600).toNanos();
-    private static final long DETOUR_POLL_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long TAKEOVER_DELAY_NANOS = Duration.ofMillis(300).toNanos();
+ private static final long DETOUR_POLL_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
 
     /** The source to use; if {@code gap}, it does not hold the next record, and no other reachable source does. */
     record Selection(Source source, boolean gap) {}
@@ -44,7 +45,8 @@ final class ParentSelector {
     private List<Source> upstreams = List.of();
 
     private Access access = Access.NONE;
-    private boolean historyMismatch;
+    private long accessGainedNanos;
+ private boolean historyMismatch;
 
     ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber) {
         this.context = context;
@@ -85,11 +87,7 @@ final class ParentSelector {
             return Optional.empty();
         }
         long headSeqNo = log.getHeadSeqNo();
-        if (upstreams.isEmpty() || !logWritable || !peerProgress.isCurrent(headSeqNo)) {
-            access = Access.NONE;
-        } else {
-            access = upstreams.getFirst().address().role() == Role.LOG ? Access.DIRECT : Access.THROUGH_REGION;
-        }
+        updateAccess(logWritable);
         List<Source> preferred = isVoting() ? listPreferredSources(parent) : listLeafSources(parent);
         List<Source> longestPeers = peers.stream()
                 .filter(peer -> peer.status().getHeadSeqNo() > headSeqNo)
@@ -116,6 +114,18 @@ final class ParentSelector {
                 .or(() -> fallbacks.stream().findFirst().map(source -> new Selection(source, true)));
     }
 
+    private void updateAccess(boolean logWritable) {
+        Access previous = access;
+        if (upstreams.isEmpty() || !logWritable || !peerProgress.isCurrent(log.getHeadSeqNo())) {
+            access = Access.NONE;
+        } else {
+            access = upstreams.getFirst().address().role() == Role.LOG ? Access.DIRECT : Access.THROUGH_REGION;
+        }
+        if (access.compareTo(previous) < 0) {
+            accessGainedNanos = context.loop().getNanoTime();
+        }
+    }
+
     /** Returns the upstreams if this relay is to pull the WAN copy, otherwise the peers that pull it or soon will. */
     private List<Source> listPreferredSources(@Nullable Address parent) {
         List<String> voters = listVotingRelays();
@@ -123,7 +133,11 @@ final class ParentSelector {
                 .filter(peer -> peer.status().upstream().access() != Access.NONE)
                 .sorted(Comparator.comparing(peer -> peer.status().upstream().access()))
                 .toList();
-        if (access != Access.NONE) {
+        boolean pulling = upstreams.stream().anyMatch(source -> source.address().equals(parent));
+        // A link heals for all relays at once. Without this delay each would pull until it had heard from the first.
+        boolean awaitsStatus = !pulling && context.loop().getNanoTime() - accessGainedNanos < TAKEOVER_DELAY_NANOS
+                && currentPeers.stream().anyMatch(peer -> voters.indexOf(peer.address().node()) < voters.indexOf(self));
+        if (access != Access.NONE && !awaitsStatus) {
             if (eligible.isEmpty()) {
                 return upstreams;
             }
@@ -133,8 +147,6 @@ final class ParentSelector {
                     || (order == 0
                             && voters.indexOf(self)
                                     < voters.indexOf(best.address().node()));
-            boolean pulling =
-                    upstreams.stream().anyMatch(source -> source.address().equals(parent));
             // The WAN copy is handed over only once the successor receives its own.
             if (outranksPeers || (pulling && !best.status().upstream().leader())) {
                 return upstreams;

@@ -9,6 +9,8 @@ import java.time.Duration;
  */
 final class CongestionWindow {
     private static final long TARGET_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long SAMPLE_START_NANOS = Duration.ofMillis(10).toNanos();
+    private static final long SAMPLE_END_NANOS = Duration.ofMillis(60).toNanos();
     private static final long INITIAL_BYTES = 4 << 20;
     private static final long MIN_BYTES = 128 << 10;
     private static final long MAX_BYTES = 64 << 20;
@@ -30,9 +32,12 @@ final class CongestionWindow {
 
     void recordRoundTrip(long sentNanos, long nowNanos) {
         long baseNanos = baseRoundTrip.addSample(nowNanos - sentNanos, nowNanos);
-        // The minimum over a round ignores pauses of either process, which delay only some of the samples.
+        // Only a message sent after the last change, and after the burst that this released, shows its effect.
+        if (sentNanos - roundStartNanos < SAMPLE_START_NANOS) {
+            return;
+        }
         roundMinimumNanos = Math.min(roundMinimumNanos, nowNanos - sentNanos);
-        if (sentNanos - roundStartNanos < TARGET_DELAY_NANOS / 4) {
+        if (sentNanos - roundStartNanos < SAMPLE_END_NANOS) {
             return;
         }
         if (limited) {

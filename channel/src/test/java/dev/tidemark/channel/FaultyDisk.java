@@ -1,0 +1,97 @@
+package dev.tidemark.channel;
+
+import java.util.Arrays;
+import dev.tidemark.core.runtime.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import dev.tidemark.transport.simulation.SimulatedDisk;
+import java.io.UncheckedIOException;
+/** A simulated disk that can be full: a write then stores half of its bytes and fails. */
+public final class FaultyDisk implements Disk {
+    private final SimulatedDisk delegate;
+    private boolean full;
+
+    public FaultyDisk(SimulatedDisk delegate) {
+        this.delegate = delegate;
+    }
+
+    public SimulatedDisk getDelegate() {
+        return delegate;
+    }
+
+    public void setFull(boolean full) {
+        this.full = full;
+    }
+
+    public List<String> listSegments() {
+        return listFiles().stream().filter(name -> name.endsWith(".segment")).toList();
+    }
+
+    @Override
+    public AppendFile openFile(String name) {
+        AppendFile file = delegate.openFile(name);
+        return new AppendFile() {
+            @Override
+            public long getSize() {
+                return file.getSize();
+            }
+
+            @Override
+            public void append(byte[] bytes) {
+                file.append(full ? Arrays.copyOf(bytes, bytes.length / 2) : bytes);
+                requireSpace();
+            }
+
+            @Override
+            public byte[] read(long position, int length) {
+                return file.read(position, length);
+            }
+
+            @Override
+            public void truncate(long size) {
+                file.truncate(size);
+            }
+
+            @Override
+            public void sync() {
+                file.sync();
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return delegate.listFiles();
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        delegate.deleteFile(name);
+    }
+
+    @Override
+    public Optional<byte[]> readFile(String name) {
+        return delegate.readFile(name);
+    }
+
+    @Override
+    public void replaceFile(String name, byte[] contents) {
+        requireSpace();
+        delegate.replaceFile(name, contents);
+    }
+
+    @Override
+    public String describeFile(String name) {
+        return delegate.describeFile(name);
+    }
+
+    private void requireSpace() {
+        if (full) {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package dev.tidemark.channel;
+
+import java.util.ArrayList;
+import dev.tidemark.channel.backfill.BackfillChunk;
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.record.Batch;
+import java.util.function.BooleanSupplier;
+import dev.tidemark.core.catalog.Catalog;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.catalog.History;
+import java.util.stream.IntStream;
+import dev.tidemark.channel.uplink.LinkStatus;
+import java.util.List;
+import java.util.Map;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.channel.readpoint.RelayObserver;
+import dev.tidemark.channel.relay.RelayRole;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.transport.simulation.SimulatedDisk;
+import dev.tidemark.transport.simulation.SimulatedNetwork;
+import dev.tidemark.transport.simulation.Simulation;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.config.Topology;
+import java.util.TreeMap;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Log nodes {@code home-1} to 3, and in each other region relays {@code REGION-1} and up and {@code REGION-index}. */
+public final class SimulatedChannel {
+    private static final Duration DISK_LATENCY = Duration.ofMillis(2);
+
+    public final Simulation simulation;
+    public final SimulatedNetwork network;
+    public final Topology topology;
+    private final Settings settings;
+    private final Map<String, FaultyDisk> disks = new TreeMap<>();
+    private final Map<String, HomeChannel> logNodes = new TreeMap<>();
+    private final Map<String, RelayRole> relays = new TreeMap<>();
+    private final Map<String, Tick> syncedTicks = new TreeMap<>();
+    private final Map<String, RelayChannelClient> clients = new TreeMap<>();
+    private TestHistory history;
+    private ShapedLink link;
+    private long replayFloorSeqNo = Long.MAX_VALUE;
+
+    public SimulatedChannel(long seed, Map<String, String> settings, int relayCount, String... regions) {
+        List<NodeSpec> nodes = new ArrayList<>();
+        IntStream.rangeClosed(1, 3).forEach(i -> nodes.add(createNode("home", "" + i, Role.LOG)));
+        for (String region : regions) {
+            IntStream.rangeClosed(1, relayCount).forEach(i -> nodes.add(createNode(region, "" + i, Role.RELAY)));
+            nodes.add(createNode(region, "index", Role.INDEX));
+        }
+        this.settings = new Settings(settings);
+        topology = new Topology("home", nodes);
+        simulation = new Simulation(seed);
+        network = new SimulatedNetwork(simulation, topology);
+        history = new TestHistory(topology, seed, (1L << 31) - 500);
+    }
+
+    public ShapedLink shapeLink(double megabitsPerSecond) {
+        link = new ShapedLink(simulation, megabitsPerSecond);
+        return link;
+    }
+
+    /** Starts every log node and relay, and waits until the relays are current. */
+    public SimulatedChannel startNodes() {
+        listServerNodes().forEach(this::startNode);
+        waitUntil(() -> relays.keySet().stream().allMatch(this::isCurrent), Duration.ofSeconds(5));
+        simulation.runFor(Duration.ofSeconds(1));
+        return this;
+    }
+
+    public List<String> listServerNodes() {
+        return topology.nodes().stream()
+                .filter(node -> !node.hasRole(Role.INDEX))
+                .map(NodeSpec::name)
+                .toList();
+    }
+
+    public void startNode(String node) {
+        if (topology.getNode(node).hasRole(Role.LOG)) {
+            startLogNode(node);
+            return;
+        }
+        RoleContext context = network.startRole(node, Role.RELAY, settings);
+        relays.put(
+                node,
+                RelayRole.start(context, getDisk(node), createDiskExecutor(context), (_, _) -> new Observer(node)));
+    }
+
+    /** Kills the process and loses its unsynced bytes. */
+    public void killNode(String node) {
+        network.getProcess(node).kill();
+        logNodes.remove(node);
+        disks.put(node, new FaultyDisk(getDisk(node).getDelegate().copyAfterPowerLoss(simulation.getRandom())));
+    }
+
+    public void wipeDisk(String node) {
+        disks.remove(node);
+    }
+
+    /** Restarts home empty, with another history. */
+    public void replaceHistory(TestHistory replacement) {
+        history = replacement;
+        for (String node : topology.listLogNodes()) {
+            killNode(node);
+            wipeDisk(node);
+            startNode(node);
+        }
+    }
+
+    public FaultyDisk getDisk(String node) {
+        return disks.computeIfAbsent(node, _ -> new FaultyDisk(new SimulatedDisk()));
+    }
+
+    public TestHistory getHistory() {
+        return history;
+    }
+
+    public LinkStatus getLink(String relay) {
+        return relays.get(relay).getLinkStatus();
+    }
+
+    public long getSyncedSeqNo(String relay) {
+        return syncedTicks.getOrDefault(relay, Tick.ZERO).seqNo();
+    }
+
+    public boolean isCurrent(String relay) {
+        return getLink(relay).receivedSeqNo() == history.getHeadSeqNo();
+    }
+
+    public void setReplayFloor(long seqNo) {
+        replayFloorSeqNo = seqNo;
+    }
+
+    /** Silently drops all traffic between {@code region} and each of {@code others}. */
+    public void cutLinks(String region, String... others) {
+        List<String> otherRegions = List.of(others);
+        network.setPartition((from, to) -> {
+            String source = topology.getNode(from).region();
+            String destination = topology.getNode(to).region();
+            return (source.equals(region) && otherRegions.contains(destination))
+                    || (destination.equals(region) && otherRegions.contains(source));
+        });
+    }
+
+    public void healLinks() {
+        network.setPartition((_, _) -> false);
+    }
+
+    public void commitBatch(Batch batch) {
+        logNodes.values().forEach(logNode -> logNode.append(batch));
+    }
+
+    /** Commits a small batch every 20 ms, with a tick every 100 ms. */
+    public void runWrites(Duration duration) {
+        for (long i = 1; i <= duration.toMillis() / 20; i++) {
+            commitBatch(history.addDocuments(5, 100, i % 5 == 0));
+            simulation.runFor(Duration.ofMillis(20));
+        }
+    }
+
+    public void waitUntil(BooleanSupplier condition, Duration timeout) {
+        assertThat(simulation.runUntil(condition, timeout))
+                .as(() -> "head " + history.getHeadSeqNo() + ", links "
+                        + relays.keySet().stream().map(relay -> relay + "=" + getLink(relay)).toList())
+                .isTrue();
+    }
+
+    /** Subscribes a shard of {@code region} from the start of the history. */
+    public CheckedShard subscribeShard(String region, int shardNumber, int shardCount) {
+        RelayChannelClient client = clients.computeIfAbsent(
+                region, _ -> RelayChannelClient.start(network.startRole(region + "-index", Role.INDEX, settings)));
+        ShardFilter filter = new ShardFilter(TestHistory.INDEX_ID, HashRange.ofShard(shardNumber, shardCount));
+        return new CheckedShard(history, client, filter);
+    }
+
+    private void startLogNode(String node) {
+        RoleContext direct = network.startRole(node, Role.LOG, settings);
+        RoleContext context = link == null ? direct : link.wrapContext(direct);
+        HomeChannel channel = new HomeChannel(context, getDisk(node), createDiskExecutor(context), () -> {});
+        channel.setLeader(node.equals("home-1"));
+        history.listBatches().forEach(channel::append);
+        logNodes.put(node, channel);
+        context.endpoint().onRequest(BackfillRequest.class, context.loop(), (_, request) -> {
+            byte[] compressed = new byte[request.maxBytes() * 2 / 5];
+            return CompletableFuture.completedFuture(new BackfillChunk(request.range(), 0, History.EMPTY, compressed));
+        });
+    }
+
+    private static Executor createDiskExecutor(RoleContext context) {
+        return task -> context.loop().schedule(DISK_LATENCY, task);
+    }
+
+    private static NodeSpec createNode(String region, String suffix, Role role) {
+        return new NodeSpec(region + "-" + suffix, region, List.of(role), "127.0.0.1", 0, 0, 0, Map.of());
+    }
+
+    private final class Observer implements RelayObserver {
+        private final String node;
+        private long catalogSeqNo;
+        private long tickSeqNo;
+
+        Observer(String node) {
+            this.node = node;
+        }
+
+        @Override
+        public void onCatalog(Catalog catalog) {
+            assertThat(catalog.seqNo()).isGreaterThanOrEqualTo(catalogSeqNo);
+            catalogSeqNo = catalog.seqNo();
+        }
+
+        @Override
+        public void onSyncedTick(Tick tick) {
+            assertThat(tick.catalogSeqNo()).isLessThanOrEqualTo(catalogSeqNo);
+            assertThat(tick.seqNo()).isGreaterThanOrEqualTo(tickSeqNo);
+            tickSeqNo = tick.seqNo();
+            syncedTicks.put(node, tick);
+        }
+
+        @Override
+        public long getReplayFloorSeqNo() {
+            return replayFloorSeqNo;
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package dev.tidemark.channel.backfill;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import dev.tidemark.core.record.Batch;
+import java.util.Collections;
+import java.util.Deque;
+import java.time.Duration;
+import dev.tidemark.core.record.HashRange;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.channel.ShapedLink;
+import dev.tidemark.channel.SimulatedChannel;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidemark.transport.simulation.SimulatedNetwork.MessageFaults;
+
+/** The live stream and backfills on one link with a round trip of 250 ms, in virtual time. */
+class SharedLinkTest {
+    private static final int BATCHES_PER_SECOND = 200;
+    private static final byte[] PAYLOAD = new byte[70_000_000 / 8 / BATCHES_PER_SECOND];
+
+    private record Result(long medianLagMs, long maxLagMs, double bulkMegabits) {}
+
+    private record SentTick(long seqNo, long nanoTime) {}
+
+    private final SimulatedChannel channel = new SimulatedChannel(1, Map.of("channel.retention_bytes", "64mb"), 2, "eu");
+    private final ShapedLink link = channel.shapeLink(200);
+    private final Deque<SentTick> undeliveredTicks = new ArrayDeque<>();
+    private final List<Long> lagsMs = new ArrayList<>();
+    private long bulkBytes;
+
+    SharedLinkTest() {
+        channel.startNodes();
+        channel.simulation.addInvariant(() -> {
+            while (!undeliveredTicks.isEmpty()
+                    && undeliveredTicks.getFirst().seqNo() <= channel.getSyncedSeqNo("eu-2")) {
+                long lagNanos = channel.simulation.getNanoTime() - undeliveredTicks.removeFirst().nanoTime();
+                lagsMs.add(Duration.ofNanos(lagNanos).toMillis());
+            }
+        });
+    }
+
+    @Test
+    void usesTheSpareCapacityAndYieldsWhenTheLinkShrinks() {
+        startBackfill();
+        runLiveStream("start", 8);
+        Result steady = runLiveStream("200 Mbit/s", 15);
+        assertThat(steady.bulkMegabits()).isGreaterThan(0.8 * 130);
+        assertThat(steady.maxLagMs()).isLessThan(350);
+
+        link.setCapacity(140);
+        assertThat(runLiveStream("cut to 140", 4).maxLagMs()).isLessThan(600);
+        assertThat(runLiveStream("140 Mbit/s", 8).bulkMegabits()).isGreaterThan(0.8 * 70);
+    }
+
+    @Test
+    void keepsATenthOfASaturatedLink() {
+        link.setCapacity(72);
+        startBackfill();
+        runLiveStream("start", 3);
+        assertThat(runLiveStream("72 Mbit/s", 5).bulkMegabits()).isGreaterThan(0.09 * 72);
+    }
+
+    @Test
+    void appliesPacingSettingsAtRunTime() {
+        startBackfill();
+        setPacing(Map.of("backfill.adaptive", "false", "backfill.max_rate", "50mbit"));
+        runLiveStream("start", 2);
+        assertThat(runLiveStream("fixed 50", 4).bulkMegabits()).isBetween(45.0, 55.0);
+
+        setPacing(Map.of("backfill.adaptive", "false"));
+        runLiveStream("start", 2);
+        assertThat(runLiveStream("unpaced", 4).maxLagMs()).isGreaterThan(600);
+    }
+
+    @Test
+    void keepsLagLowUnderMessageFaults() {
+        channel.network.setMessageFaults(new MessageFaults(0.1, 0.1, 0.01));
+        Result result = runLiveStream("faults", 20);
+        assertThat(result.medianLagMs()).isLessThan(400);
+        assertThat(result.maxLagMs()).isLessThan(1000);
+    }
+
+    @Test
+    void replaysWithoutFloodingTheLink() {
+        link.setCapacity(140);
+        channel.cutLinks("eu", "home");
+        runLiveStream("cut", 5);
+        channel.healLinks();
+        runLiveStream("replay", 7);
+        assertThat(link.pollMaxQueueMillis()).isLessThan(350);
+        assertThat(runLiveStream("after replay", 2).maxLagMs()).isLessThan(300);
+    }
+
+    private void setPacing(Map<String, String> values) {
+        channel.commitBatch(channel.getHistory().addCatalog(new Settings(values)));
+    }
+
+    private void startBackfill() {
+        RoleContext context = channel.network.startRole("eu-index", Role.INDEX, Settings.DEFAULTS);
+        BackfillClient client = new BackfillClient(context);
+        IntStream.range(0, 96).forEach(_ -> fetchRepeatedly(context, client));
+    }
+
+    private void fetchRepeatedly(RoleContext context, BackfillClient client) {
+        client.fetchFromHome(new BackfillRequest(1, HashRange.ALL, 0, 0, 512 << 10))
+                .whenComplete((chunk, _) -> {
+                    bulkBytes += chunk == null ? 0 : chunk.payload().length;
+                    context.loop().schedule(Duration.ofMillis(10), () -> fetchRepeatedly(context, client));
+                });
+    }
+
+    /** Commits 70 Mbit/s with a tick every 100 ms. A tick that is still undelivered counts with its present age. */
+    private Result runLiveStream(String label, int seconds) {
+        lagsMs.clear();
+        bulkBytes = 0;
+        for (int i = 1; i <= seconds * BATCHES_PER_SECOND; i++) {
+            Batch batch = channel.getHistory().addOpaqueBatch(PAYLOAD, i % (BATCHES_PER_SECOND / 10) == 0);
+            channel.commitBatch(batch);
+            if (batch.tick() != null) {
+                undeliveredTicks.addLast(new SentTick(batch.lastSeqNo(), channel.simulation.getNanoTime()));
+            }
+            channel.simulation.runFor(Duration.ofSeconds(1).dividedBy(BATCHES_PER_SECOND));
+        }
+        long oldestNanos = channel.simulation.getNanoTime() - undeliveredTicks.getFirst().nanoTime();
+        lagsMs.add(Duration.ofNanos(oldestNanos).toMillis());
+        Collections.sort(lagsMs);
+        Result result = new Result(lagsMs.get(lagsMs.size() / 2), lagsMs.getLast(), bulkBytes * 8 / 1e6 / seconds);
+        System.out.println(label + ": " + result);
+        return result;
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tidemark.channel.log;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.tidemark.core.record.Batch;
+import java.util.concurrent.CompletableFuture;
+import dev.tidemark.core.runtime.Disk;
+import java.time.Duration;
+import dev.tidemark.channel.FaultyDisk;
+import dev.tidemark.core.runtime.FileDisk;
+import net.jqwik.api.ForAll;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import dev.tidemark.core.config.NodeSpec;
+import java.nio.file.Path;
+import net.jqwik.api.Property;
+import java.util.Random;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.transport.simulation.SimulatedDisk;
+import dev.tidemark.transport.simulation.SimulatedNetwork;
+import dev.tidemark.transport.simulation.Simulation;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.tidemark.channel.TestHistory;
+import dev.tidemark.core.config.Topology;
+import static org.assertj.core.api.Assertions.assertThat;
+class SegmentLogTest {
+    private static final Topology TOPOLOGY = new Topology(
+            "home", List.of(new NodeSpec("node", "home", List.of(Role.LOG), "127.0.0.1", 0, 0, 0, Map.of())));
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(simulation, TOPOLOGY);
+    private final TestHistory history = new TestHistory(TOPOLOGY, 1, 1);
+    private final FaultyDisk disk = new FaultyDisk(new SimulatedDisk());
+
+    @Test
+    void recoversHeadCatalogAndBatchesFromRealFiles(@TempDir Path directory) {
+        try (SegmentLog log = openLog(new FileDisk(directory), "16mb")) {
+            appendDocuments(log, 300, 1000);
+            log.append(history.addCatalog(Settings.DEFAULTS));
+            log.append(history.addDocuments(3, 700_000, false));
+            syncLog(log);
+        }
+        try (SegmentLog log = openLog(new FileDisk(directory), "16mb")) {
+            assertThat(log.getHeadSeqNo()).isEqualTo(history.getHeadSeqNo());
+            assertThat(log.getCheckpoint()).isEqualTo(history.getCheckpoint());
+            assertReadsHistory(log, 0, history.getHeadSeqNo());
+            assertReadsHistory(log, 1234, history.getHeadSeqNo());
+        }
+    }
+
+    @Property(tries = 100)
+    void neverReturnsDamagedBytes(@ForAll long seed, @ForAll boolean truncated) {
+        Random random = new Random(seed);
+        SegmentLogTest test = new SegmentLogTest();
+        test.appendDocuments(test.openLog(test.disk, "256kb"), 60, 100);
+        SimulatedDisk damaged = test.disk.getDelegate().copyAfterPowerLoss(random);
+        List<String> files = damaged.listFiles();
+        String name = files.get(random.nextInt(files.size()));
+        int position = random.nextInt((int) damaged.openFile(name).getSize());
+        if (truncated) {
+            damaged.openFile(name).truncate(position);
+        } else {
+            damaged.corruptByte(name, position);
+        }
+
+        SegmentLog log = test.openLog(damaged, "256kb");
+        for (SeqNoRange range : log.listRanges()) {
+            test.readAll(log, range.afterSeqNo());
+        }
+        test.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(log.listRanges()).hasSizeBetween(1, 2);
+        log.listRanges().forEach(range -> test.assertReadsHistory(log, range.afterSeqNo(), range.lastSeqNo()));
+    }
+
+    @Test
+    void losesNothingWhenTheDiskFillsAndRecovers() {
+        SegmentLog log = openLog(disk, "1mb");
+        appendDocuments(log, 10, 100);
+        disk.setFull(true);
+        log.append(history.addDocuments(10, 100, true));
+        CompletableFuture<Void> sync = log.sync();
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(sync).isNotDone();
+        assertThat(log.isFailing()).isTrue();
+
+        disk.setFull(false);
+        appendDocuments(log, 10, 100);
+        assertThat(sync).isCompleted();
+        SegmentLog reopened = openLog(disk.getDelegate().copyAfterPowerLoss(simulation.getRandom()), "1mb");
+        assertReadsHistory(reopened, 0, history.getHeadSeqNo());
+    }
+
+    @Test
+    void enforcesRetentionOnlyBelowTheFloor() {
+        SegmentLog log = openLog(disk, "128kb");
+        log.setRetentionFloor(() -> 1000);
+        appendDocuments(log, 400, 100);
+        assertThat(log.listRanges().getFirst().afterSeqNo()).isBetween(700L, 1000L);
+
+        log.setRetentionFloor(() -> Long.MAX_VALUE);
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(disk.listSegments()).hasSizeBetween(6, 9);
+        assertThat(readAll(log, 1000)).isEmpty();
+
+        simulation.runFor(Duration.ofSeconds(61));
+        assertThat(disk.listSegments()).hasSize(1);
+    }
+
+    @Test
+    void resetsBetweenTicksAndStopsReadsAtTheHole() {
+        SegmentLog log = openLog(disk, "1mb");
+        appendDocuments(log, 5, 100);
+        long holeStartSeqNo = history.getHeadSeqNo();
+        List<Batch> skipped = List.of(history.addCatalog(Settings.DEFAULTS), history.addDocuments(4, 100, false));
+        long holeEndSeqNo = history.getHeadSeqNo();
+        log.reset(new StartPoint(holeEndSeqNo, history.getCheckpoint()));
+        log.append(history.addDocuments(4, 100, false));
+        syncLog(log);
+
+        SegmentLog reopened = openLog(disk, "1mb");
+        assertThat(reopened.getCheckpoint()).isEqualTo(history.getCheckpoint());
+        assertThat(reopened.listRanges())
+                .containsExactly(
+                        new SeqNoRange(0, holeStartSeqNo), new SeqNoRange(holeEndSeqNo, history.getHeadSeqNo()));
+        assertReadsHistory(reopened, 0, holeStartSeqNo);
+
+        skipped.forEach(reopened::fillHole);
+        syncLog(reopened);
+        assertReadsHistory(reopened, 0, history.getHeadSeqNo());
+    }
+
+    private SegmentLog openLog(Disk logDisk, String retentionBytes) {
+        network.getProcess("node").kill();
+        Settings settings =
+                new Settings(Map.of("channel.retention_bytes", retentionBytes, "channel.retention_time", "60s"));
+        RoleContext context = network.startRole("node", Role.LOG, settings);
+        return SegmentLog.open(context, logDisk, context.loop());
+    }
+
+    private void appendDocuments(SegmentLog log, int batchCount, int sourceBytes) {
+        if (log.getHeadSeqNo() == 0) {
+            log.append(history.listBatches().getFirst());
+        }
+        IntStream.range(0, batchCount).forEach(i -> log.append(history.addDocuments(10, sourceBytes, i % 3 == 0)));
+        syncLog(log);
+        syncLog(log);
+    }
+
+    private void syncLog(SegmentLog log) {
+        assertThat(simulation.runUntil(log.sync()::isDone, Duration.ofSeconds(1))).isTrue();
+    }
+
+    private List<Batch> readAll(SegmentLog log, long afterSeqNo) {
+        List<Batch> batches = new ArrayList<>();
+        while (true) {
+            CompletableFuture<List<Batch>> read = new CompletableFuture<>();
+            log.readBatches(
+                    batches.isEmpty() ? afterSeqNo : batches.getLast().lastSeqNo(),
+                    Function.identity(),
+                    read::complete);
+            simulation.runUntil(read::isDone, Duration.ofSeconds(1));
+            if (!batches.addAll(read.join())) {
+                return batches;
+            }
+        }
+    }
+
+    private void assertReadsHistory(SegmentLog log, long afterSeqNo, long lastSeqNo) {
+        List<Batch> expected = history.listBatches().stream()
+                .filter(batch -> batch.lastSeqNo() > afterSeqNo && batch.lastSeqNo() <= lastSeqNo)
+                .toList();
+        assertThat(Arrays.equals(
+                        SegmentCodec.encodeBatches(readAll(log, afterSeqNo)), SegmentCodec.encodeBatches(expected)))
+                .as("the batches after seqNo %d through %d", afterSeqNo, lastSeqNo)
+                .isTrue();
+    }
+}

@@ -1,0 +1,215 @@
+package dev.tidemark.channel.relay;
+
+import dev.tidemark.channel.CheckedShard;
+import java.time.Duration;
+import dev.tidemark.channel.FaultyDisk;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.channel.SimulatedChannel;
+import org.junit.jupiter.api.Test;
+import dev.tidemark.channel.TestHistory;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class RelayTreeTest {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+    private static final Map<String, String> SHORT_RETENTION = Map.of("channel.retention_bytes", "128kb");
+    private static final List<String> EU_RELAYS = List.of("eu-1", "eu-2", "eu-3");
+
+    @Test
+    void pullsOneWanCopyAndFeedsPeersAndLeafRelays() {
+        SimulatedChannel channel = new SimulatedChannel(1, Map.of(), 4, "eu").startNodes();
+        CheckedShard shard = channel.subscribeShard("eu", 1, 3);
+        long peerWanBytes = channel.getLink("eu-2").liveWanBytes();
+        channel.runWrites(Duration.ofSeconds(3));
+        channel.waitUntil(() -> shard.isCurrent() && channel.isCurrent("eu-4"), SECOND);
+
+        assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("home-1");
+        assertThat(channel.getLink("eu-2").parentNode()).isEqualTo("eu-1");
+        assertThat(channel.getLink("eu-2").liveWanBytes()).isEqualTo(peerWanBytes);
+        assertThat(channel.getLink("eu-4").parentNode()).isIn(EU_RELAYS);
+        assertThat(channel.getLink("eu-4").parentRegion()).isEqualTo("home");
+        assertThat(shard.getSeqNo()).isGreaterThan(1L << 31);
+        assertThat(shard.getGapCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"eu-1", "eu-2", "eu-3", "home-1"})
+    void failsOverFromPausedNodeAndReturnsToIt(String node) {
+        SimulatedChannel channel = new SimulatedChannel(2, Map.of(), 3, "eu").startNodes();
+        List<CheckedShard> shards =
+                IntStream.range(0, 6).mapToObj(i -> channel.subscribeShard("eu", i, 6)).toList();
+        channel.runWrites(SECOND);
+        channel.network.getProcess(node).pause();
+        channel.runWrites(Duration.ofMillis(100));
+        channel.waitUntil(() -> shards.stream().allMatch(CheckedShard::isCurrent), Duration.ofMillis(400));
+
+        channel.runWrites(Duration.ofSeconds(6));
+        channel.network.getProcess(node).resume();
+        channel.runWrites(Duration.ofSeconds(3));
+        assertThat(EU_RELAYS.stream().map(relay -> channel.getLink(relay).parentNode()))
+                .containsExactly("home-1", "eu-1", "eu-1");
+    }
+
+    @Test
+    void feedsThroughAnotherRegionWhileTheLinkToHomeIsCut() {
+        SimulatedChannel channel = new SimulatedChannel(3, Map.of(), 3, "eu", "asia").startNodes();
+        channel.cutLinks("eu", "home");
+        channel.runWrites(Duration.ofMillis(200));
+        channel.waitUntil(() -> channel.isCurrent("eu-3"), SECOND);
+        channel.runWrites(SECOND);
+        assertThat(channel.getLink("eu-3").routeToHome()).containsExactly("asia-1");
+        assertThat(channel.getLink("eu-3").parentRegion()).isEqualTo("asia");
+
+        channel.cutLinks("home", "eu", "asia");
+        channel.runWrites(Duration.ofSeconds(3));
+        assertThat(channel.getLink("eu-1").parentRegion()).isNull();
+        assertThat(channel.getLink("asia-1").parentRegion()).isNull();
+
+        channel.healLinks();
+        channel.runWrites(Duration.ofSeconds(2));
+        assertThat(channel.getLink("eu-3").routeToHome()).isEmpty();
+        assertThat(channel.getLink("eu-3").parentRegion()).isEqualTo("home");
+    }
+
+    @Test
+    void convergesOnTheLongestLogWhileCutOff() {
+        SimulatedChannel channel = new SimulatedChannel(4, Map.of(), 3, "eu").startNodes();
+        channel.killNode("eu-1");
+        channel.killNode("eu-2");
+        channel.runWrites(Duration.ofSeconds(2));
+        channel.waitUntil(() -> channel.isCurrent("eu-3"), SECOND);
+        channel.cutLinks("eu", "home");
+        channel.wipeDisk("eu-2");
+        channel.startNode("eu-1");
+        channel.startNode("eu-2");
+        long headSeqNo = channel.getHistory().getHeadSeqNo();
+        channel.waitUntil(
+                () -> EU_RELAYS.stream().allMatch(relay -> channel.getSyncedSeqNo(relay) == headSeqNo),
+                Duration.ofSeconds(3));
+    }
+
+    @Test
+    void fillsWipedRelayFromPeersBackToTheReplayFloor() {
+        SimulatedChannel channel = new SimulatedChannel(5, SHORT_RETENTION, 3, "eu").startNodes();
+        CheckedShard shard = channel.subscribeShard("eu", 0, 1);
+        channel.runWrites(Duration.ofSeconds(5));
+        channel.waitUntil(shard::isCurrent, SECOND);
+        channel.setReplayFloor(shard.getSeqNo());
+        channel.network.getProcess("eu-index").pause();
+        channel.runWrites(Duration.ofSeconds(12));
+        channel.killNode("eu-1");
+        channel.wipeDisk("eu-1");
+        channel.startNode("eu-1");
+        channel.runWrites(Duration.ofSeconds(3));
+        assertThat(channel.getLink("eu-1").liveWanBytes()).isLessThan(100_000);
+
+        channel.killNode("eu-2");
+        channel.killNode("eu-3");
+        channel.network.getProcess("eu-index").resume();
+        channel.waitUntil(shard::isCurrent, Duration.ofSeconds(2));
+        assertThat(shard.getGapCount()).isZero();
+    }
+
+    @Test
+    void reportsOneGapAfterAnOutagePastRetention() {
+        SimulatedChannel channel = new SimulatedChannel(6, SHORT_RETENTION, 3, "eu").startNodes();
+        CheckedShard shard = channel.subscribeShard("eu", 0, 2);
+        channel.runWrites(SECOND);
+        channel.cutLinks("eu", "home");
+        channel.commitBatch(channel.getHistory().addCatalog(Settings.DEFAULTS));
+        channel.runWrites(Duration.ofSeconds(12));
+        channel.healLinks();
+        channel.runWrites(Duration.ofSeconds(6));
+        channel.waitUntil(() -> shard.isCurrent() && EU_RELAYS.stream().allMatch(channel::isCurrent), SECOND);
+
+        assertThat(shard.getGapCount()).isEqualTo(1);
+        assertThat(EU_RELAYS).allMatch(relay -> channel.getLink(relay).gapCount() == 1);
+    }
+
+    @Test
+    void waitsForRestartingRelayThatHoldsThePosition() {
+        SimulatedChannel channel = new SimulatedChannel(7, SHORT_RETENTION, 3, "eu").startNodes();
+        channel.setReplayFloor(0);
+        channel.runWrites(Duration.ofSeconds(10));
+        EU_RELAYS.forEach(channel::killNode);
+        channel.wipeDisk("eu-1");
+        channel.startNode("eu-1");
+        CheckedShard shard = channel.subscribeShard("eu", 0, 2);
+        channel.simulation.runFor(Duration.ofSeconds(4));
+        assertThat(channel.getLink("eu-1").gapCount()).isEqualTo(1);
+
+        channel.startNode("eu-2");
+        channel.runWrites(Duration.ofSeconds(4));
+        channel.waitUntil(shard::isCurrent, SECOND);
+        assertThat(shard.getGapCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, (1L << 31) - 500, 1L << 33})
+    void refusesAnotherHistoryAlsoWhileIdle(long firstSeqNo) {
+        SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
+        CheckedShard shard = channel.subscribeShard("eu", 0, 1);
+        channel.runWrites(SECOND);
+        channel.waitUntil(() -> shard.isCurrent() && channel.isCurrent("eu-1"), SECOND);
+        long seqNo = shard.getSeqNo();
+
+        channel.replaceHistory(new TestHistory(channel.topology, 99, firstSeqNo));
+        channel.waitUntil(() -> channel.getLink("eu-1").historyMismatch(), Duration.ofSeconds(2));
+        channel.runWrites(Duration.ofSeconds(5));
+        assertThat(EU_RELAYS).allMatch(relay -> channel.getLink(relay).receivedSeqNo() == seqNo);
+        assertThat(channel.getLink("eu-2").parentRegion()).isNull();
+    }
+
+    @Test
+    void handsOverTheWanCopyWhileTheDiskIsFull() {
+        SimulatedChannel channel = new SimulatedChannel(9, Map.of(), 3, "eu").startNodes();
+        long syncedSeqNo = channel.getSyncedSeqNo("eu-1");
+        channel.getDisk("eu-1").setFull(true);
+        channel.runWrites(Duration.ofSeconds(2));
+        assertThat(channel.getLink("eu-2").parentNode()).isEqualTo("home-1");
+        assertThat(channel.getSyncedSeqNo("eu-1")).isEqualTo(syncedSeqNo);
+
+        channel.getDisk("eu-1").setFull(false);
+        channel.waitUntil(
+                () -> channel.getSyncedSeqNo("eu-1") == channel.getHistory().getHeadSeqNo(), Duration.ofSeconds(2));
+    }
+
+    @Test
+    void healsCorruptSegmentFromItsParent() {
+        SimulatedChannel channel =
+                new SimulatedChannel(10, Map.of("channel.retention_bytes", "512kb"), 1, "eu").startNodes();
+        channel.runWrites(Duration.ofSeconds(8));
+        channel.killNode("eu-1");
+        FaultyDisk disk = channel.getDisk("eu-1");
+        String segment = disk.listSegments().get(1);
+        byte[] expectedBytes = disk.readFile(segment).orElseThrow();
+        disk.getDelegate().corruptByte(segment, expectedBytes.length / 2);
+        channel.startNode("eu-1");
+        channel.simulation.runFor(SECOND);
+
+        CheckedShard shard = channel.subscribeShard("eu", 0, 1);
+        channel.waitUntil(shard::isCurrent, Duration.ofSeconds(5));
+        assertThat(shard.getGapCount()).isZero();
+        assertThat(disk.readFile(segment).orElseThrow()).isEqualTo(expectedBytes);
+    }
+
+    @Test
+    void boundsSlowSubscriberWithoutDelayingOthers() {
+        SimulatedChannel channel = new SimulatedChannel(11, Map.of(), 1, "eu").startNodes();
+        CheckedShard slow = channel.subscribeShard("eu", 0, 1);
+        CheckedShard fast = channel.subscribeShard("eu", 0, 4);
+        slow.setReleasing(false);
+        for (int i = 0; i < 50; i++) {
+            channel.commitBatch(channel.getHistory().addDocuments(10, 100_000, true));
+            channel.simulation.runFor(Duration.ofMillis(100));
+        }
+        channel.waitUntil(fast::isCurrent, SECOND);
+        assertThat(slow.getUnreleasedBytes()).isBetween(15L << 20, 18L << 20);
+
+        slow.setReleasing(true);
+        channel.waitUntil(slow::isCurrent, Duration.ofSeconds(2));
+    }
+}

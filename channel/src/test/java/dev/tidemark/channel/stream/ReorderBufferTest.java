@@ -1,0 +1,28 @@
+package dev.tidemark.channel.stream;
+
+import dev.tidemark.core.record.Batch;
+import java.util.BitSet;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.constraints.IntRange;
+import java.util.List;
+import net.jqwik.api.Property;
+import static org.assertj.core.api.Assertions.assertThat;
+class ReorderBufferTest {
+    @Property(tries = 300)
+    void deliversTheGaplessPrefixOnceAndReportsTheRest(@ForAll List<@IntRange(max = 20) Integer> arrivals) {
+        ReorderBuffer buffer = new ReorderBuffer();
+        BitSet arrived = new BitSet();
+        long deliveredCount = 0;
+        for (int frameNumber : arrivals) {
+            Batch frame = new Batch(frameNumber, frameNumber, null, new byte[0]);
+            assertThat(buffer.addFrame(frameNumber, frame)).isEqualTo(!arrived.get(frameNumber));
+            arrived.set(frameNumber);
+            for (Batch batch = buffer.pollBatch(); batch != null; batch = buffer.pollBatch()) {
+                assertThat(batch.firstSeqNo()).isEqualTo(deliveredCount++);
+            }
+            int firstMissing = arrived.nextClearBit(0);
+            assertThat(deliveredCount).isEqualTo(firstMissing).isEqualTo(buffer.getNextFrameNumber());
+            assertThat(BitSet.valueOf(buffer.encodeBufferedFrames())).isEqualTo(arrived.get(firstMissing, 64));
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tidemark.channel.uplink;
+
+import dev.tidemark.core.ApiException;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.transport.Lane;
+import java.util.List;
+import java.util.Map;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.channel.SimulatedChannel;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class RoutingHomeClientTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final SimulatedChannel channel = new SimulatedChannel(1, Map.of(), 1, "eu", "asia");
+    private final HomeClient client =
+            new RoutingHomeClient(channel.network.startRole("eu-index", Role.INDEX, Settings.DEFAULTS));
+    private final List<String> executions = new ArrayList<>();
+    private String leader = "home-3";
+
+    RoutingHomeClientTest() {
+        for (String node : channel.topology.listLogNodes()) {
+            RoleContext context = channel.network.startRole(node, Role.LOG, Settings.DEFAULTS);
+            context.endpoint().onRequest(CommitProbe.class, context.loop(), (_, _) -> {
+                if (!node.equals(leader)) {
+                    throw new ApiException(HomeClient.NOT_LEADER_STATUS, "not_leader", leader);
+                }
+                executions.add(node);
+                return CompletableFuture.completedFuture(new CommitPosition(1, History.EMPTY));
+            });
+        }
+    }
+
+    @Test
+    void followsTheHintAndRemembersTheLeader() {
+        assertThat(runUntilDone(callLeader(false), 300)).isCompleted();
+        assertThat(runUntilDone(callLeader(false), 150)).isCompleted();
+        assertThat(executions).containsExactly("home-3", "home-3");
+    }
+
+    @Test
+    void waitsForAnElection() {
+        channel.network.getProcess("home-3").kill();
+        CompletableFuture<?> write = callLeader(false);
+        assertThat(runUntilDone(write, 1000)).isNotDone();
+        leader = "home-2";
+        assertThat(runUntilDone(write, 500)).isCompleted();
+        assertThat(executions).containsExactly("home-2");
+    }
+
+    @Test
+    void resendsOnlyAnIdempotentRequestWhenTheLeaderPauses() {
+        runUntilDone(callLeader(true), 300);
+        executions.clear();
+        CompletableFuture<?> write = callLeader(false);
+        CompletableFuture<?> probe = callLeader(true);
+        channel.network.getProcess("home-3").pause();
+        leader = "home-1";
+
+        assertThat(runUntilDone(probe, 400)).isCompleted();
+        assertThat(runUntilDone(write, 1500).exceptionNow())
+                .isInstanceOfSatisfying(ApiException.class, error -> assertThat(error.getStatus()).isEqualTo(503));
+        assertThat(executions).containsExactly("home-1");
+    }
+
+    @Test
+    void usesTheRouteOnlyWhileNoLogNodeIsResponsive() {
+        channel.cutLinks("eu", "home");
+        assertThat(runUntilDone(callLeader(false), 11_000)).isCompletedExceptionally();
+        client.setRouteToHome(List.of("asia-1"));
+        assertThat(runUntilDone(callLeader(false), 600)).isCompleted();
+        channel.healLinks();
+        assertThat(runUntilDone(callLeader(false), 150)).isCompleted();
+    }
+
+    private CompletableFuture<?> callLeader(boolean idempotent) {
+        return client.callLeader(Lane.CONTROL, new CommitProbe(), idempotent, TIMEOUT);
+    }
+
+    private CompletableFuture<?> runUntilDone(CompletableFuture<?> call, long timeoutMs) {
+        channel.simulation.runUntil(call::isDone, Duration.ofMillis(timeoutMs));
+        return call;
+    }
+}
