@@ -1,14 +1,16 @@
 package dev.tidemark.channel;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.core.catalog.History;
-import java.util.List;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.Tick;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
+
 /** A subscriber that fails the test unless it receives exactly its records of one history, in order. */
 public final class CheckedShard implements ChannelClient.Listener {
     private final TestHistory history;

@@ -1,12 +1,13 @@
 package dev.tidemark.channel;
 
-import java.util.Arrays;
 import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.transport.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import dev.tidemark.transport.simulation.SimulatedDisk;
-import java.io.UncheckedIOException;
+
 /** A simulated disk that can be full: a write then stores half of its bytes and fails. */
 public final class FaultyDisk implements Disk {
     private final SimulatedDisk delegate;

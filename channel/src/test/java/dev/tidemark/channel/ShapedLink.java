@@ -1,19 +1,19 @@
 package dev.tidemark.channel;
 
+import dev.tidemark.channel.backfill.PacedBackfillRequest.TimedChunk;
+import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.transport.Address;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import dev.tidemark.transport.Endpoint;
-import java.util.concurrent.Executor;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Message;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.Simulation;
-import dev.tidemark.channel.backfill.PacedBackfillRequest.TimedChunk;
-import dev.tidemark.channel.stream.StreamMessages.Frame;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 
 /** Gives all that the log nodes send to other regions one capacity and one queue, and a round trip of 250 ms. */
 public final class ShapedLink {
@@ -52,12 +52,11 @@ public final class ShapedLink {
     }
 
     private void transmit(Object payload, Runnable departure) {
-        int bytes =
-                switch (payload) {
-                    case Frame frame -> frame.batch().payload().length;
-                    case TimedChunk timed -> timed.chunk().payload().length;
-                    default -> 100;
-                };
+        int bytes = switch (payload) {
+            case Frame frame -> frame.batch().payload().length;
+            case TimedChunk timed -> timed.chunk().payload().length;
+            default -> 100;
+        };
         long nowNanos = simulation.getNanoTime();
         maxQueueNanos = Math.max(maxQueueNanos, busyUntilNanos - nowNanos);
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + (long) (bytes * 1e9 / bytesPerSecond);
@@ -100,8 +99,10 @@ public final class ShapedLink {
         @Override
         public <R, Q extends Request<R>> void onRequest(
                 Class<Q> type, Executor executor, BiFunction<Address, Q, CompletableFuture<R>> handler) {
-            delegate.onRequest(type, executor, (sender, request) -> handler.apply(sender, request)
-                    .thenCompose(response -> {
+            delegate.onRequest(
+                    type,
+                    executor,
+                    (sender, request) -> handler.apply(sender, request).thenCompose(response -> {
                         if (context.isInRegion(sender.node())) {
                             return CompletableFuture.completedFuture(response);
                         }

@@ -1,33 +1,35 @@
 package dev.tidemark.channel;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
-import dev.tidemark.core.record.Batch;
-import java.util.function.BooleanSupplier;
-import dev.tidemark.core.catalog.Catalog;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import dev.tidemark.core.record.HashRange;
-import dev.tidemark.core.catalog.History;
-import java.util.stream.IntStream;
-import dev.tidemark.channel.uplink.LinkStatus;
-import java.util.List;
-import java.util.Map;
-import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.channel.readpoint.RelayObserver;
 import dev.tidemark.channel.relay.RelayRole;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
-import dev.tidemark.transport.RoleContext;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedDisk;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
-import dev.tidemark.core.record.Tick;
-import dev.tidemark.core.config.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
 /** Log nodes {@code home-1} to 3, and in each other region relays {@code REGION-1} and up and {@code REGION-index}. */
 public final class SimulatedChannel {
     private static final Duration DISK_LATENCY = Duration.ofMillis(2);
@@ -165,7 +167,9 @@ public final class SimulatedChannel {
     public void waitUntil(BooleanSupplier condition, Duration timeout) {
         assertThat(simulation.runUntil(condition, timeout))
                 .as(() -> "head " + history.getHeadSeqNo() + ", links "
-                        + relays.keySet().stream().map(relay -> relay + "=" + getLink(relay)).toList())
+                        + relays.keySet().stream()
+                                .map(relay -> relay + "=" + getLink(relay))
+                                .toList())
                 .isTrue();
     }
 

@@ -1,20 +1,21 @@
 package dev.tidemark.channel;
 
-import java.util.ArrayList;
-import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
-import dev.tidemark.core.catalog.History;
-import java.util.List;
 import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.core.record.Tick;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
-import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.record.Tick;
-import dev.tidemark.core.config.Topology;
 import java.util.TreeMap;
+
 /** A growing history of committed batches, from which tests feed log nodes and against which they check streams. */
 public final class TestHistory {
     public static final long INDEX_ID = 7;

@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.channel.relay.RelayRole;
 import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
@@ -69,18 +70,10 @@ final class Node implements AutoCloseable {
     private static AutoCloseable startRole(Role role, RoleContext context, Path directory) {
         return switch (role) {
             case LOG -> HomeRole.start(context, directory);
-            case RELAY -> rejectRole(context, directory);
+            case RELAY -> RelayRole.start(context, directory);
             case INDEX -> IndexRole.start(context, directory);
             case GATEWAY -> GatewayRole.start(context, directory);
         };
-    }
-
-    private static AutoCloseable rejectRole(RoleContext context, Path directory) {
-        LOGGER.warn(
-                "This build does not have the role {} for {}",
-                context.endpoint().getAddress(),
-                directory);
-        return () -> {};
     }
 
     private MeterRegistry createMeterRegistry() {

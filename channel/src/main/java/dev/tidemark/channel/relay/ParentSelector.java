@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ParentSelector {
     private static final long WARM_UP_NANOS = Duration.ofMillis(600).toNanos();
     private static final long TAKEOVER_DELAY_NANOS = Duration.ofMillis(300).toNanos();
- private static final long DETOUR_POLL_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long DETOUR_POLL_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
 
     /** The source to use; if {@code gap}, it does not hold the next record, and no other reachable source does. */
     record Selection(Source source, boolean gap) {}
@@ -46,7 +46,7 @@ final class ParentSelector {
 
     private Access access = Access.NONE;
     private long accessGainedNanos;
- private boolean historyMismatch;
+    private boolean historyMismatch;
 
     ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber) {
         this.context = context;
@@ -135,8 +135,10 @@ final class ParentSelector {
                 .toList();
         boolean pulling = upstreams.stream().anyMatch(source -> source.address().equals(parent));
         // A link heals for all relays at once. Without this delay each would pull until it had heard from the first.
-        boolean awaitsStatus = !pulling && context.loop().getNanoTime() - accessGainedNanos < TAKEOVER_DELAY_NANOS
-                && currentPeers.stream().anyMatch(peer -> voters.indexOf(peer.address().node()) < voters.indexOf(self));
+        boolean awaitsStatus = !pulling
+                && context.loop().getNanoTime() - accessGainedNanos < TAKEOVER_DELAY_NANOS
+                && currentPeers.stream()
+                        .anyMatch(peer -> voters.indexOf(peer.address().node()) < voters.indexOf(self));
         if (access != Access.NONE && !awaitsStatus) {
             if (eligible.isEmpty()) {
                 return upstreams;

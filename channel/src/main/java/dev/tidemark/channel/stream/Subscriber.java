@@ -135,7 +135,8 @@ public final class Subscriber implements AutoCloseable {
     private void handleStatus(Address sender, SourceStatus status) {
         Source known = sources.get(sender);
         long nowNanos = context.loop().getNanoTime();
-        // The answer to a query of this node's previous process echoes another clock, and may seem to be from the future.
+        // The answer to a query of this node's previous process echoes another clock, and may seem to be from the
+        // future.
         if (status.echoNanos() - (known == null ? startNanos : known.status().echoNanos()) > 0
                 && nowNanos - status.echoNanos() >= 0) {
             sources.put(sender, new Source(sender, status, nowNanos));

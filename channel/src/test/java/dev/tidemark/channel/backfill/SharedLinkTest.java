@@ -1,23 +1,24 @@
 package dev.tidemark.channel.backfill;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import dev.tidemark.core.record.Batch;
-import java.util.Collections;
-import java.util.Deque;
-import java.time.Duration;
-import dev.tidemark.core.record.HashRange;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import dev.tidemark.core.config.Role;
-import dev.tidemark.transport.RoleContext;
-import dev.tidemark.core.config.Settings;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.channel.ShapedLink;
 import dev.tidemark.channel.SimulatedChannel;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork.MessageFaults;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** The live stream and backfills on one link with a round trip of 250 ms, in virtual time. */
 class SharedLinkTest {
@@ -28,7 +29,8 @@ class SharedLinkTest {
 
     private record SentTick(long seqNo, long nanoTime) {}
 
-    private final SimulatedChannel channel = new SimulatedChannel(1, Map.of("channel.retention_bytes", "64mb"), 2, "eu");
+    private final SimulatedChannel channel =
+            new SimulatedChannel(1, Map.of("channel.retention_bytes", "64mb"), 2, "eu");
     private final ShapedLink link = channel.shapeLink(200);
     private final Deque<SentTick> undeliveredTicks = new ArrayDeque<>();
     private final List<Long> lagsMs = new ArrayList<>();
@@ -39,7 +41,8 @@ class SharedLinkTest {
         channel.simulation.addInvariant(() -> {
             while (!undeliveredTicks.isEmpty()
                     && undeliveredTicks.getFirst().seqNo() <= channel.getSyncedSeqNo("eu-2")) {
-                long lagNanos = channel.simulation.getNanoTime() - undeliveredTicks.removeFirst().nanoTime();
+                long lagNanos = channel.simulation.getNanoTime()
+                        - undeliveredTicks.removeFirst().nanoTime();
                 lagsMs.add(Duration.ofNanos(lagNanos).toMillis());
             }
         });
@@ -127,7 +130,8 @@ class SharedLinkTest {
             }
             channel.simulation.runFor(Duration.ofSeconds(1).dividedBy(BATCHES_PER_SECOND));
         }
-        long oldestNanos = channel.simulation.getNanoTime() - undeliveredTicks.getFirst().nanoTime();
+        long oldestNanos =
+                channel.simulation.getNanoTime() - undeliveredTicks.getFirst().nanoTime();
         lagsMs.add(Duration.ofNanos(oldestNanos).toMillis());
         Collections.sort(lagsMs);
         Result result = new Result(lagsMs.get(lagsMs.size() / 2), lagsMs.getLast(), bulkBytes * 8 / 1e6 / seconds);

@@ -1,15 +1,17 @@
 package dev.tidemark.channel.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.Tick;
 import java.nio.ByteBuffer;
-import net.jqwik.api.ForAll;
 import java.util.List;
-import net.jqwik.api.constraints.LongRange;
+import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.LongRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
-import dev.tidemark.core.record.Tick;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class SegmentCodecTest {
     @Property(tries = 200)
     void restoresEveryBatch(
@@ -34,7 +36,8 @@ class SegmentCodecTest {
             byte[] damaged = encoded.clone();
             damaged[bit / 8] ^= (byte) (1 << (bit % 8));
             assertThat(SegmentCodec.readEntry(ByteBuffer.wrap(damaged))).isNull();
-            assertThat(SegmentCodec.readEntry(ByteBuffer.wrap(encoded, 0, bit / 8))).isNull();
+            assertThat(SegmentCodec.readEntry(ByteBuffer.wrap(encoded, 0, bit / 8)))
+                    .isNull();
         }
     }
 

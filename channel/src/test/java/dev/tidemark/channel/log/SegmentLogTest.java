@@ -1,33 +1,35 @@
 package dev.tidemark.channel.log;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.tidemark.core.record.Batch;
-import java.util.concurrent.CompletableFuture;
-import dev.tidemark.core.runtime.Disk;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.channel.FaultyDisk;
-import dev.tidemark.core.runtime.FileDisk;
-import net.jqwik.api.ForAll;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
+import dev.tidemark.channel.TestHistory;
 import dev.tidemark.core.config.NodeSpec;
-import java.nio.file.Path;
-import net.jqwik.api.Property;
-import java.util.Random;
 import dev.tidemark.core.config.Role;
-import dev.tidemark.transport.RoleContext;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.runtime.FileDisk;
+import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedDisk;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
-import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import dev.tidemark.channel.TestHistory;
-import dev.tidemark.core.config.Topology;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+
 class SegmentLogTest {
     private static final Topology TOPOLOGY = new Topology(
             "home", List.of(new NodeSpec("node", "home", List.of(Role.LOG), "127.0.0.1", 0, 0, 0, Map.of())));
@@ -152,7 +154,8 @@ class SegmentLogTest {
     }
 
     private void syncLog(SegmentLog log) {
-        assertThat(simulation.runUntil(log.sync()::isDone, Duration.ofSeconds(1))).isTrue();
+        assertThat(simulation.runUntil(log.sync()::isDone, Duration.ofSeconds(1)))
+                .isTrue();
     }
 
     private List<Batch> readAll(SegmentLog log, long afterSeqNo) {

@@ -1,21 +1,22 @@
 package dev.tidemark.channel.relay;
 
-import dev.tidemark.channel.CheckedShard;
-import java.time.Duration;
-import dev.tidemark.channel.FaultyDisk;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tidemark.core.config.Settings;
-import dev.tidemark.channel.SimulatedChannel;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.CheckedShard;
+import dev.tidemark.channel.FaultyDisk;
+import dev.tidemark.channel.SimulatedChannel;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.transport.simulation.SimulatedNetwork.MessageFaults;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs random faults under load, while every shard checks its stream; then stops them and demands convergence. */
 class ChannelSimulationTest {
@@ -110,7 +111,8 @@ class ChannelSimulationTest {
         List<String> files = disk.listFiles();
         if (!files.isEmpty()) {
             String name = files.get(random.nextInt(files.size()));
-            disk.getDelegate().corruptByte(name, random.nextInt((int) disk.openFile(name).getSize()));
+            disk.getDelegate()
+                    .corruptByte(name, random.nextInt((int) disk.openFile(name).getSize()));
         }
     }
 }

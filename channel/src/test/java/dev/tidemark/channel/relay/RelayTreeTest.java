@@ -1,18 +1,20 @@
 package dev.tidemark.channel.relay;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.channel.CheckedShard;
-import java.time.Duration;
 import dev.tidemark.channel.FaultyDisk;
-import java.util.stream.IntStream;
+import dev.tidemark.channel.SimulatedChannel;
+import dev.tidemark.channel.TestHistory;
+import dev.tidemark.core.config.Settings;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tidemark.core.config.Settings;
-import dev.tidemark.channel.SimulatedChannel;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import dev.tidemark.channel.TestHistory;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RelayTreeTest {
     private static final Duration SECOND = Duration.ofSeconds(1);
     private static final Map<String, String> SHORT_RETENTION = Map.of("channel.retention_bytes", "128kb");
@@ -39,8 +41,9 @@ class RelayTreeTest {
     @ValueSource(strings = {"eu-1", "eu-2", "eu-3", "home-1"})
     void failsOverFromPausedNodeAndReturnsToIt(String node) {
         SimulatedChannel channel = new SimulatedChannel(2, Map.of(), 3, "eu").startNodes();
-        List<CheckedShard> shards =
-                IntStream.range(0, 6).mapToObj(i -> channel.subscribeShard("eu", i, 6)).toList();
+        List<CheckedShard> shards = IntStream.range(0, 6)
+                .mapToObj(i -> channel.subscribeShard("eu", i, 6))
+                .toList();
         channel.runWrites(SECOND);
         channel.network.getProcess(node).pause();
         channel.runWrites(Duration.ofMillis(100));

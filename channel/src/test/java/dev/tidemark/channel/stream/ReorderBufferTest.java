@@ -1,12 +1,14 @@
 package dev.tidemark.channel.stream;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.core.record.Batch;
 import java.util.BitSet;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.constraints.IntRange;
 import java.util.List;
+import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import static org.assertj.core.api.Assertions.assertThat;
+import net.jqwik.api.constraints.IntRange;
+
 class ReorderBufferTest {
     @Property(tries = 300)
     void deliversTheGaplessPrefixOnceAndReportsTheRest(@ForAll List<@IntRange(max = 20) Integer> arrivals) {

@@ -1,19 +1,21 @@
 package dev.tidemark.channel.uplink;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.core.ApiException;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.tidemark.core.config.Role;
-import dev.tidemark.transport.RoleContext;
-import dev.tidemark.core.config.Settings;
-import dev.tidemark.channel.SimulatedChannel;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RoutingHomeClientTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -64,7 +66,9 @@ class RoutingHomeClientTest {
 
         assertThat(runUntilDone(probe, 400)).isCompleted();
         assertThat(runUntilDone(write, 1500).exceptionNow())
-                .isInstanceOfSatisfying(ApiException.class, error -> assertThat(error.getStatus()).isEqualTo(503));
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        error -> assertThat(error.getStatus()).isEqualTo(503));
         assertThat(executions).containsExactly("home-1");
     }
 
