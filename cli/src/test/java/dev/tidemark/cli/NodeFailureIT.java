@@ -1,0 +1,118 @@
+package dev.tidemark.cli;
+
+import static dev.tidemark.cli.TestCluster.HOME;
+import static dev.tidemark.cli.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.config.Role;
+import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.rig.local.LocalClusterSpec;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Stops nodes under load, with channel messages reordered, duplicated and dropped. Home's nodes have every role. */
+class NodeFailureIT {
+    private static final String REMOTE = "us-west";
+
+    private static TestCluster cluster;
+    private static LocalCluster processes;
+    private static int indexCount;
+    private CheckedLoad load;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.start(
+                "node-failure",
+                LocalClusterSpec.builder()
+                        .regionCount(2)
+                        .indexNodeCount(4)
+                        .setting("channel.reorder_ratio", "0.1")
+                        .setting("channel.duplicate_ratio", "0.1")
+                        .setting("channel.drop_ratio", "0.01"));
+        processes = cluster.getProcesses();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void startLoad() throws IOException {
+        load = new CheckedLoad(cluster, "listings-" + indexCount++, HOME);
+        load.awaitProgress();
+    }
+
+    @AfterEach
+    void verifyLoad() throws IOException {
+        try (var _ = load) {
+            processes.awaitGreen(TIMEOUT);
+            load.awaitProgress();
+            load.stopAndVerify();
+        }
+    }
+
+    @Test
+    void survivesAKilledLeader() throws IOException {
+        String leader = cluster.findLeader();
+        processes.killNode(leader);
+        load.awaitProgress();
+        assertThat(cluster.findLeader()).isNotEqualTo(leader);
+        processes.startNode(leader, false);
+    }
+
+    @Test
+    void survivesAPausedLeader() throws IOException {
+        String leader = cluster.findLeader();
+        processes.pauseNode(leader);
+        try {
+            load.awaitProgress();
+        } finally {
+            processes.resumeNode(leader);
+        }
+    }
+
+    @Test
+    void survivesTheKillOfTheRelayThatPullsTheWanCopy() {
+        restartNode(processes.getTopology().listVotingRelays(REMOTE).getFirst(), false);
+    }
+
+    @Test
+    void survivesAKilledIndexNode() {
+        restartNode(processes.getTopology().listNodes(REMOTE, Role.INDEX).getLast(), false);
+    }
+
+    @Test
+    void replacesAWipedRelayAndIndexNode() {
+        restartNode(processes.getTopology().listVotingRelays(REMOTE).get(1), true);
+    }
+
+    /** Killing another log node afterwards leaves the wiped one as part of every majority. */
+    @Test
+    void replacesAWipedLogNode() throws IOException {
+        String wipedNode = cluster.findLeader();
+        restartNode(wipedNode, true);
+        processes.awaitGreen(TIMEOUT);
+        List<String> otherNodes = processes.getTopology().listLogNodes().stream()
+                .filter(node -> !node.equals(wipedNode))
+                .toList();
+        restartNode(otherNodes.getFirst(), false);
+    }
+
+    @Test
+    void recoversAfterEveryNodeIsKilled() {
+        processes.getEndpoints().nodes().keySet().forEach(processes::killNode);
+        processes.getEndpoints().nodes().keySet().forEach(node -> processes.startNode(node, false));
+    }
+
+    private void restartNode(String node, boolean wipe) {
+        processes.killNode(node);
+        load.awaitProgress();
+        processes.startNode(node, wipe);
+    }
+}

@@ -1,0 +1,112 @@
+package dev.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.rig.client.Credentials;
+import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.rig.local.LocalClusterSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.util.IOUtils;
+import org.awaitility.core.ConditionFactory;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster of real processes for one test class. Its logs remain in {@code target/clusters/<name>/logs}. */
+final class TestCluster implements AutoCloseable {
+    static final String HOME = "us-east";
+
+    /** Far above what any step takes, also on two cores. */
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final LocalCluster processes;
+    private final RestClient client = new RestClient(1, Credentials.NONE);
+    private final Map<String, RestTarget> targetsByRegion = new LinkedHashMap<>();
+
+    private TestCluster(LocalCluster processes) {
+        this.processes = processes;
+        processes
+                .getEndpoints()
+                .regions()
+                .forEach((name, region) -> targetsByRegion.put(name, client.openTarget(region.gateways())));
+    }
+
+    static TestCluster start(String name, LocalClusterSpec.Builder spec) throws IOException {
+        return new TestCluster(LocalCluster.start(createEmptyDirectory(name), spec.build()));
+    }
+
+    static Path createEmptyDirectory(String name) throws IOException {
+        Path directory = Path.of("target", "clusters", name).toAbsolutePath();
+        IOUtils.rm(directory);
+        return Files.createDirectories(directory);
+    }
+
+    static ConditionFactory waitFor(String description) {
+        return await(description).atMost(TIMEOUT).ignoreExceptionsInstanceOf(IOException.class);
+    }
+
+    /** Returns the controls for faults. */
+    LocalCluster getProcesses() {
+        return processes;
+    }
+
+    List<String> listRegions() {
+        return List.copyOf(targetsByRegion.keySet());
+    }
+
+    /** Returns the gateways of {@code region}. */
+    RestTarget getTarget(String region) {
+        return targetsByRegion.get(region);
+    }
+
+    /** Sends a request that must succeed at the first attempt. */
+    JsonNode execute(String region, String method, String path, String body) throws IOException {
+        return getTarget(region).execute(RestRequest.create(method, path, body)).requireJson();
+    }
+
+    /** Sends an idempotent request, and repeats it while the region is unavailable. */
+    JsonNode executeWithRetries(String region, String method, String path, String body) throws IOException {
+        return getTarget(region)
+                .executeWithRetries(RestRequest.create(method, path, body), TIMEOUT)
+                .requireJson();
+    }
+
+    /** Creates an index, and returns once every region serves it from all its replicas. */
+    void createIndex(String index, String body) throws IOException {
+        execute(HOME, "PUT", "/" + index, body);
+        for (String region : listRegions()) {
+            waitFor(index + " in " + region).until(() -> execute(region, "GET", "/" + index + "/_count", "") != null);
+        }
+        processes.awaitGreen(TIMEOUT);
+    }
+
+    JsonNode fetchReplicationStatus() throws IOException {
+        return executeWithRetries(HOME, "GET", "/_replication", "");
+    }
+
+    String findLeader() throws IOException {
+        return fetchReplicationStatus().required("leader").asString();
+    }
+
+    /** Stops the cluster and deletes its data. Fails if a node has crashed at any time. */
+    @Override
+    public void close() throws IOException {
+        client.close();
+        processes.close();
+        IOUtils.rm(processes.getDirectory().resolve("data"));
+        for (String node : processes.getEndpoints().nodes().keySet()) {
+            assertThat(Files.readAllLines(processes.getLogFile(node)))
+                    .as("crashes in %s", processes.getLogFile(node))
+                    .filteredOn(line -> line.contains("uncaught exception") || line.contains("OutOfMemoryError"))
+                    .isEmpty();
+        }
+    }
+}
