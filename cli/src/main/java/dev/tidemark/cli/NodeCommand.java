@@ -2,7 +2,11 @@ package dev.tidemark.cli;
 
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.home.consensus.ConsensusSettings;
 import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -27,6 +31,12 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "This node's data directory.")
     Path dataDirectory;
 
+    @Option(
+            names = "--force-recovery",
+            description = "Lets a log node finish this recovery without all the answers that it needs. "
+                    + "If its disk is not current, acknowledged writes can be lost.")
+    boolean forceRecovery;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterConfig config = ClusterConfig.readFile(configFile, KnownSettings.REGISTRY::validateValue);
@@ -44,10 +54,16 @@ final class NodeCommand implements Callable<Integer> {
             }
         });
         Node node = new Node();
-        node.start(config, spec, dataDirectory.toAbsolutePath());
+        node.start(forceRecovery ? enableForcedRecovery(config) : config, spec, dataDirectory.toAbsolutePath());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, logger), "shutdown"));
         Thread.currentThread().join();
         return 0;
+    }
+
+    private ClusterConfig enableForcedRecovery(ClusterConfig config) {
+        Map<String, String> values = new TreeMap<>(config.settings().values());
+        values.put(ConsensusSettings.FORCE_RECOVERY.key(), nodeName);
+        return new ClusterConfig(config.clusterId(), config.topology(), new Settings(values));
     }
 
     /** Everything that was acknowledged is durable already, so a shutdown that hangs can be cut short. */

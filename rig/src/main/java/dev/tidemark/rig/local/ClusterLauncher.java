@@ -2,6 +2,7 @@ package dev.tidemark.rig.local;
 
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.home.consensus.ConsensusSettings;
 import dev.tidemark.rig.local.ClusterDirectory.State;
 import dev.tidemark.transport.TransportSettings;
 import java.io.File;
@@ -133,6 +134,7 @@ final class ClusterLauncher {
             // A healthy process can wait longer for a core than the default timeouts.
             values.put(TransportSettings.HEARTBEAT_TIMEOUT.key(), "750ms");
             values.put(TransportSettings.WAN_HEARTBEAT_TIMEOUT.key(), "1s");
+            values.put(ConsensusSettings.ELECTION_TIMEOUT.key(), "1s");
         }
         values.putAll(spec.settings());
         return new Settings(values);
