@@ -4,6 +4,8 @@ import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.SettingRegistry;
 import dev.tidemark.gateway.GatewaySettings;
+import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.consensus.ConsensusSettings;
 import dev.tidemark.index.IndexSettings;
 import dev.tidemark.transport.TransportSettings;
 import java.util.List;
@@ -15,7 +17,9 @@ final class KnownSettings {
             TransportSettings.class,
             ChannelSettings.class,
             IndexSettings.class,
-            GatewaySettings.class));
+            GatewaySettings.class,
+            HomeSettings.class,
+            ConsensusSettings.class));
 
     private KnownSettings() {}
 }

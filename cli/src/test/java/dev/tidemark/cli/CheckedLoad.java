@@ -119,7 +119,10 @@ final class CheckedLoad implements AutoCloseable {
         int[] deleteCounts = new int[LIVE_DOCUMENT_COUNT];
         for (long version = 1; !stopped; version++) {
             List<Write> writes = new ArrayList<>();
-            for (int slot : random.ints(0, LIVE_DOCUMENT_COUNT).distinct().limit(BULK_SIZE).toArray()) {
+            for (int slot : random.ints(0, LIVE_DOCUMENT_COUNT)
+                    .distinct()
+                    .limit(BULK_SIZE)
+                    .toArray()) {
                 Write write = new Write(slot + "-" + deleteCounts[slot], version, random.nextInt(8) == 0);
                 if (write.delete()) {
                     deleteCounts[slot]++;
@@ -137,10 +140,16 @@ final class CheckedLoad implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
         List<Write> pendingWrites = writes;
         for (int attempt = 0; !pendingWrites.isEmpty(); attempt++) {
-            assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline of %s", writes).isNegative();
-            String lines = String.join("", pendingWrites.stream().map(Write::toBulkLines).toList());
-            RestRequest request = RestRequest.createBulk("/" + index + "/_bulk", lines.getBytes(StandardCharsets.UTF_8));
-            JsonNode items = target.executeWithRetries(request, TestCluster.TIMEOUT).requireJson().required("items");
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("time past the deadline of %s", writes)
+                    .isNegative();
+            String lines = String.join(
+                    "", pendingWrites.stream().map(Write::toBulkLines).toList());
+            RestRequest request =
+                    RestRequest.createBulk("/" + index + "/_bulk", lines.getBytes(StandardCharsets.UTF_8));
+            JsonNode items = target.executeWithRetries(request, TestCluster.TIMEOUT)
+                    .requireJson()
+                    .required("items");
             List<Write> unsavedWrites = new ArrayList<>();
             for (int i = 0; i < pendingWrites.size(); i++) {
                 JsonNode item = items.get(i).iterator().next();
@@ -183,10 +192,14 @@ final class CheckedLoad implements AutoCloseable {
             }
             JsonNode body = response.requireJson();
             long watermark = body.requiredAt("/_replication/watermark").asLong();
-            assertThat(watermark).as("watermark of %s", region).isGreaterThanOrEqualTo(watermarksByRegion.getOrDefault(region, 0L));
+            assertThat(watermark)
+                    .as("watermark of %s", region)
+                    .isGreaterThanOrEqualTo(watermarksByRegion.getOrDefault(region, 0L));
             Map<String, Long> versions = readVersions(body);
             previousVersions.forEach((id, version) -> {
-                assertThat(versions.getOrDefault(id, version)).as("%s in %s", id, region).isGreaterThanOrEqualTo(version);
+                assertThat(versions.getOrDefault(id, version))
+                        .as("%s in %s", id, region)
+                        .isGreaterThanOrEqualTo(version);
                 if (!versions.containsKey(id)) {
                     deletedIds.add(id);
                 }
@@ -209,7 +222,9 @@ final class CheckedLoad implements AutoCloseable {
             boolean included = version == null
                     ? idsWithSentDelete.contains(saved.write().id())
                     : !saved.write().delete() && version >= saved.write().version();
-            assertThat(included).as("%s at watermark %d of %s, version %s", saved, watermark, region, version).isTrue();
+            assertThat(included)
+                    .as("%s at watermark %d of %s, version %s", saved, watermark, region, version)
+                    .isTrue();
         }
     }
 
@@ -222,7 +237,9 @@ final class CheckedLoad implements AutoCloseable {
         for (JsonNode hit : searchResponse.requiredAt("/hits/hits")) {
             long version = hit.required("_version").asLong();
             assertThat(hit.requiredAt("/_source/price").asLong()).isEqualTo(version);
-            assertThat(versions.put(hit.required("_id").asString(), version)).as("duplicate of %s", hit).isNull();
+            assertThat(versions.put(hit.required("_id").asString(), version))
+                    .as("duplicate of %s", hit)
+                    .isNull();
         }
         return versions;
     }

@@ -67,13 +67,15 @@ class LinkFailureIT {
             load.awaitProgress();
             cluster.getProcesses().cutRegion(FAR);
             load.awaitProgress(List.of(HOME, NEAR));
-            waitFor("the stale label").until(() -> fetchReplicationLabel().required("stale").asBoolean());
+            waitFor("the stale label")
+                    .until(() -> fetchReplicationLabel().required("stale").asBoolean());
             RestRequest demand = RestRequest.create("GET", "/isolated/_count?max_lag=2s");
             assertThat(cluster.getTarget(FAR).execute(demand).status()).isEqualTo(412);
 
             cluster.getProcesses().heal();
             load.awaitProgress();
-            waitFor("the end of the stale label").until(() -> !fetchReplicationLabel().required("stale").asBoolean());
+            waitFor("the end of the stale label")
+                    .until(() -> !fetchReplicationLabel().required("stale").asBoolean());
             load.stopAndVerify();
         }
     }
@@ -84,7 +86,8 @@ class LinkFailureIT {
 
     private static void waitUntilParentIs(String parent) {
         waitFor("the parent of " + FAR).untilAsserted(() -> {
-            JsonNode region = cluster.fetchReplicationStatus().required("regions").path(FAR);
+            JsonNode region =
+                    cluster.fetchReplicationStatus().required("regions").path(FAR);
             assertThat(region.path("parent").asString("")).as("%s", region).isEqualTo(parent);
             assertThat(region.path("state").asString("")).as("%s", region).isEqualTo("live");
         });

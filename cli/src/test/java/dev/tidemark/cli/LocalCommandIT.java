@@ -53,15 +53,19 @@ class LocalCommandIT {
         assertThat(runLocal(1, UP)).contains("already running");
 
         RestTarget home = client.openTarget(readEndpoints().getRegion("us-east").gateways());
-        RestTarget remote = client.openTarget(readEndpoints().getRegion("us-west").gateways());
+        RestTarget remote =
+                client.openTarget(readEndpoints().getRegion("us-west").gateways());
         home.execute(RestRequest.create("PUT", "/items", "{}")).requireJson();
-        remote.execute(RestRequest.create("PUT", "/items/_doc/1?refresh=true", "{}")).requireJson();
+        remote.execute(RestRequest.create("PUT", "/items/_doc/1?refresh=true", "{}"))
+                .requireJson();
 
         runLocal(0, "cut us-west");
-        waitFor("the stale label").until(() -> fetchItem(remote).at("/_replication/stale").asBoolean());
+        waitFor("the stale label")
+                .until(() -> fetchItem(remote).at("/_replication/stale").asBoolean());
         runLocal(0, "heal");
         runLocal(0, "limit us-west us-east --bandwidth 10mbit");
-        waitFor("a fresh answer").until(() -> !fetchItem(remote).at("/_replication/stale").asBoolean());
+        waitFor("a fresh answer")
+                .until(() -> !fetchItem(remote).at("/_replication/stale").asBoolean());
 
         controlOneNode("us-west-1");
         refuseWrongDataDirectories();
@@ -102,7 +106,9 @@ class LocalCommandIT {
         Path leftover = Files.createFile(Path.of(readEndpoints().getNode(node).dataDir(), "leftover"));
         runLocal(0, "start " + node + " --wipe");
         assertThat(leftover).doesNotExist();
-        assertThat(listRunningProcesses()).anyMatch(process -> process.pid() == readEndpoints().getNode(node).pid());
+        assertThat(listRunningProcesses())
+                .anyMatch(process ->
+                        process.pid() == readEndpoints().getNode(node).pid());
         LocalCluster.attach(directory).awaitGreen(TestCluster.TIMEOUT);
     }
 
@@ -118,7 +124,8 @@ class LocalCommandIT {
     }
 
     private static JsonNode fetchItem(RestTarget target) throws IOException {
-        return target.executeWithRetries(RestRequest.create("GET", "/items/_doc/1"), TestCluster.TIMEOUT).requireJson();
+        return target.executeWithRetries(RestRequest.create("GET", "/items/_doc/1"), TestCluster.TIMEOUT)
+                .requireJson();
     }
 
     private Endpoints readEndpoints() {
@@ -148,7 +155,9 @@ class LocalCommandIT {
         command.addAll(arguments);
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertThat(process.waitFor()).as("exit code of %s, which printed:%n%s", command, output).isEqualTo(expectedExitCode);
+        assertThat(process.waitFor())
+                .as("exit code of %s, which printed:%n%s", command, output)
+                .isEqualTo(expectedExitCode);
         return output;
     }
 }

@@ -57,9 +57,11 @@ class OpenSearchClientIT {
             bulk.operations(operation -> operation.index(write -> write.id(id).document(listing)));
         }
         assertThat(home.bulk(bulk.build()).errors()).isFalse();
-        assertThat(home.update(update -> update.index("listings").id("0").doc(Map.of("price", 500)), Object.class).result())
+        assertThat(home.update(update -> update.index("listings").id("0").doc(Map.of("price", 500)), Object.class)
+                        .result())
                 .isEqualTo(Result.Updated);
-        assertThat(home.delete(delete -> delete.index("listings").id("98")).result()).isEqualTo(Result.Deleted);
+        assertThat(home.delete(delete -> delete.index("listings").id("98")).result())
+                .isEqualTo(Result.Deleted);
 
         assertThat(cluster.listRegions()).hasSize(5);
         for (String region : cluster.listRegions()) {
@@ -68,11 +70,15 @@ class OpenSearchClientIT {
             SearchResponse<Listing> response = searchExpensiveCoats(client);
             assertThat(response.hits().hits()).as(region).extracting(Hit::id).containsExactly("0", "96", "94");
             assertThat(response.hits().total().value()).isEqualTo(5);
-            assertThat(response.aggregations().get("brands").sterms().buckets().array()).hasSize(4);
+            assertThat(response.aggregations().get("brands").sterms().buckets().array())
+                    .hasSize(4);
             assertThat(client.count(count -> count.index("listings")).count()).isEqualTo(99);
-            assertThat(client.get(get -> get.index("listings").id("0"), Listing.class).source())
+            assertThat(client.get(get -> get.index("listings").id("0"), Listing.class)
+                            .source())
                     .isEqualTo(new Listing("Red wool coat", "brand-0", 500));
-            assertThat(client.get(get -> get.index("listings").id("98"), Listing.class).found()).isFalse();
+            assertThat(client.get(get -> get.index("listings").id("98"), Listing.class)
+                            .found())
+                    .isFalse();
         }
     }
 
@@ -81,13 +87,18 @@ class OpenSearchClientIT {
         OpenSearchClient client = createClient(cluster.listRegions().getLast());
         createIndex(client, "distant");
         Listing listing = new Listing("Oak table", "brand", 70);
-        String id = client.index(write -> write.index("distant").document(listing).refresh(Refresh.WaitFor)).id();
-        assertThat(client.mget(get -> get.index("distant").ids(id, "absent"), Listing.class).docs())
+        String id = client.index(
+                        write -> write.index("distant").document(listing).refresh(Refresh.WaitFor))
+                .id();
+        assertThat(client.mget(get -> get.index("distant").ids(id, "absent"), Listing.class)
+                        .docs())
                 .extracting(item -> item.result().source())
                 .containsExactly(listing, null);
         assertThat(client.indices().get(get -> get.index("distant")).result()).containsOnlyKeys("distant");
-        assertThat(client.indices().delete(delete -> delete.index("distant")).acknowledged()).isTrue();
-        assertThat(client.indices().exists(exists -> exists.index("distant")).value()).isFalse();
+        assertThat(client.indices().delete(delete -> delete.index("distant")).acknowledged())
+                .isTrue();
+        assertThat(client.indices().exists(exists -> exists.index("distant")).value())
+                .isFalse();
     }
 
     @Test
@@ -103,9 +114,10 @@ class OpenSearchClientIT {
     private static SearchResponse<Listing> searchExpensiveCoats(OpenSearchClient client) throws IOException {
         return client.search(
                 search -> search.index("listings")
-                        .query(query -> query.bool(bool -> bool
-                                .must(must -> must.match(match -> match.field("title").query(text -> text.stringValue("coat"))))
-                                .filter(filter -> filter.range(range -> range.field("price").gte(JsonData.of(90))))))
+                        .query(query -> query.bool(bool -> bool.must(must -> must.match(
+                                        match -> match.field("title").query(text -> text.stringValue("coat"))))
+                                .filter(filter -> filter.range(
+                                        range -> range.field("price").gte(JsonData.of(90))))))
                         .sort(sort -> sort.field(field -> field.field("price").order(SortOrder.Desc)))
                         .aggregations("brands", aggregation -> aggregation.terms(terms -> terms.field("brand")))
                         .size(3),
@@ -113,18 +125,20 @@ class OpenSearchClientIT {
     }
 
     private static void createIndex(OpenSearchClient client, String index) throws IOException {
-        client.indices().create(create -> create.index(index)
-                .settings(settings -> settings.numberOfShards(2))
-                .mappings(mappings -> mappings.properties("title", field -> field.text(text -> text))
-                        .properties("brand", field -> field.keyword(keyword -> keyword))
-                        .properties("price", field -> field.long_(number -> number))));
+        client.indices()
+                .create(create -> create.index(index)
+                        .settings(settings -> settings.numberOfShards(2))
+                        .mappings(mappings -> mappings.properties("title", field -> field.text(text -> text))
+                                .properties("brand", field -> field.keyword(keyword -> keyword))
+                                .properties("price", field -> field.long_(number -> number))));
     }
 
     private static OpenSearchClient createClient(String region) {
         HttpHost[] gateways = cluster.getProcesses().getEndpoints().getRegion(region).gateways().stream()
                 .map(HttpHost::create)
                 .toArray(HttpHost[]::new);
-        OpenSearchTransport transport = ApacheHttpClient5TransportBuilder.builder(gateways).build();
+        OpenSearchTransport transport =
+                ApacheHttpClient5TransportBuilder.builder(gateways).build();
         TRANSPORTS.add(transport);
         return new OpenSearchClient(transport);
     }
