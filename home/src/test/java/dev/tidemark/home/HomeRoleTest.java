@@ -1,0 +1,219 @@
+package dev.tidemark.home;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.channel.backfill.BackfillChunk;
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.channel.readpoint.ReadinessProbe;
+import dev.tidemark.channel.uplink.CommitProbe;
+import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.channel.uplink.RoutingHomeClient;
+import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.home.api.GetReplicationRequest;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.netty.NettyTransport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three log nodes in one process, with the real transport, Raft and RocksDB. */
+class HomeRoleTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    private static final List<String> LOG_NODES = List.of("log-1", "log-2", "log-3");
+    private static final int DOCUMENT_COUNT = 2_000;
+    private static final Settings SETTINGS =
+            new Settings(Map.of("log.first_seq_no", Long.toString((1L << 31) - 100), "store.memory", "32mb"));
+
+    private final Map<String, Deque<AutoCloseable>> resourcesByNode = new HashMap<>();
+
+    @TempDir
+    Path directory;
+
+    private Topology topology;
+    private Endpoint endpoint;
+    private HomeClient client;
+    private long indexId;
+    private int roundCount;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        topology = createTopology();
+        LOG_NODES.forEach(this::startLogNode);
+        RoleContext context = createContext("gateway", Role.GATEWAY);
+        endpoint = context.endpoint();
+        client = new RoutingHomeClient(context);
+        LOG_NODES.forEach(this::awaitRecovered);
+        indexId = callLeader(new CreateIndexRequest("items", new byte[0]), false)
+                .catalog()
+                .seqNo();
+        updateAllDocuments();
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        for (String node : List.copyOf(resourcesByNode.keySet())) {
+            stopNode(node);
+        }
+    }
+
+    @Test
+    void continuesFromEveryDocumentAfterFailoverWipeAndFullRestart() throws Exception {
+        String leader = callLeader(new GetReplicationRequest(), true).leaderNode();
+        stopNode(leader);
+        updateAllDocuments();
+        IOUtils.rm(directory.resolve(leader));
+        startLogNode(leader);
+        assertEveryStoreCurrent();
+
+        for (String node : LOG_NODES) {
+            stopNode(node);
+        }
+        LOG_NODES.forEach(this::startLogNode);
+        LOG_NODES.forEach(this::awaitRecovered);
+        updateAllDocuments();
+        assertEveryStoreCurrent();
+    }
+
+    @Test
+    void restoresCorruptStoreFromPeers() throws Exception {
+        for (String filePattern : List.of(".*\\.sst", "MANIFEST-.*")) {
+            stopNode("log-2");
+            try (Stream<Path> files = Files.walk(directory.resolve("log-2/store"))) {
+                Path file = files.filter(path -> path.getFileName().toString().matches(filePattern))
+                        .max(Comparator.comparingLong(path -> path.toFile().length()))
+                        .orElseThrow();
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(file, bytes);
+            }
+            startLogNode("log-2");
+            assertEveryStoreCurrent();
+            updateAllDocuments();
+        }
+    }
+
+    private void updateAllDocuments() {
+        byte[] body = ("{\"doc\":{\"round" + ++roundCount + "\":true},\"doc_as_upsert\":true}").getBytes(UTF_8);
+        List<WriteOperation> operations = IntStream.range(0, DOCUMENT_COUNT)
+                .mapToObj(number -> new WriteOperation(WriteOperation.Type.UPDATE, "items", "id" + number, body, null))
+                .toList();
+        // Repeating the update is a no-op, so the request is idempotent.
+        assertThat(callLeader(new WriteRequest(operations), true).results())
+                .extracting(WriteResult::version)
+                .containsOnly((long) roundCount);
+    }
+
+    private void assertEveryStoreCurrent() {
+        long committedSeqNo = callLeader(new CommitProbe(), true).seqNo();
+        assertThat(committedSeqNo).isGreaterThan(1L << 31);
+        for (String node : LOG_NODES) {
+            BackfillChunk chunk = await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .until(
+                            () -> callNode(
+                                    node, new BackfillRequest(indexId, HashRange.ALL, 0, committedSeqNo, 1 << 20)),
+                            response -> response.range().equals(HashRange.ALL));
+            assertThat(RecordCodec.decodeRecords(chunk.payload()))
+                    .hasSize(DOCUMENT_COUNT)
+                    .allMatch(record -> record instanceof DocumentRecord.Put put && put.version() == roundCount);
+            awaitRecovered(node);
+        }
+    }
+
+    private void awaitRecovered(String node) {
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> callNode(node, new ReadinessProbe()).recovered());
+    }
+
+    private <R> R callLeader(Request<R> request, boolean idempotent) {
+        return client.callLeader(Lane.REQUEST, request, idempotent, TIMEOUT).join();
+    }
+
+    private <R> R callNode(String node, Request<R> request) {
+        return endpoint.call(new Address(node, Role.LOG), Lane.REQUEST, request, Duration.ofSeconds(10))
+                .join();
+    }
+
+    private void startLogNode(String node) {
+        HomeRole role = HomeRole.start(createContext(node, Role.LOG), directory.resolve(node));
+        resourcesByNode.get(node).push(role);
+    }
+
+    private void stopNode(String node) throws Exception {
+        for (AutoCloseable resource : resourcesByNode.remove(node)) {
+            resource.close();
+        }
+    }
+
+    private RoleContext createContext(String node, Role role) {
+        NodeSpec spec = topology.getNode(node);
+        Membership membership = new Membership(topology);
+        SimpleMeterRegistry metrics = new SimpleMeterRegistry();
+        NettyTransport transport =
+                NettyTransport.start(new NettyTransport.Identity("test", spec), membership, SETTINGS, metrics);
+        ThreadEventLoop loop = new ThreadEventLoop(node);
+        resourcesByNode.put(node, new ArrayDeque<>(List.of(loop, transport)));
+        return new RoleContext(
+                spec, membership, SETTINGS, transport.getEndpoint(role), loop, new SplittableRandom(), metrics);
+    }
+
+    private static Topology createTopology() throws IOException {
+        List<ServerSocket> sockets = new ArrayList<>();
+        List<NodeSpec> nodes = new ArrayList<>();
+        for (String name : List.of("log-1", "log-2", "log-3", "gateway")) {
+            ServerSocket transportSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+            ServerSocket raftSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+            sockets.addAll(List.of(transportSocket, raftSocket));
+            List<Role> roles = List.of(LOG_NODES.contains(name) ? Role.LOG : Role.GATEWAY);
+            nodes.add(new NodeSpec(
+                    name,
+                    "us",
+                    roles,
+                    "127.0.0.1",
+                    transportSocket.getLocalPort(),
+                    raftSocket.getLocalPort(),
+                    0,
+                    Map.of()));
+        }
+        IOUtils.close(sockets);
+        return new Topology("us", nodes);
+    }
+}
