@@ -1,9 +1,9 @@
-package dev.tidemark.channel.stream;
+package dev.tidemark.channel.backfill;
 
 import java.time.Duration;
 
 /** The minimum of the last one to two minutes of samples, so that it follows clock drift. Not thread-safe. */
-public final class RunningMinimum {
+final class RunningMinimum {
     private static final long PERIOD_NANOS = Duration.ofMinutes(1).toNanos();
 
     private long current = Long.MAX_VALUE;
@@ -11,7 +11,7 @@ public final class RunningMinimum {
     private long periodStartNanos;
 
     /** Returns the minimum, {@code value} included. */
-    public long addSample(long value, long nowNanos) {
+    long addSample(long value, long nowNanos) {
         if (current == Long.MAX_VALUE || nowNanos - periodStartNanos > PERIOD_NANOS) {
             previous = current;
             current = value;
