@@ -97,7 +97,8 @@ final class ParentSelector {
         // An empty log needs only what the region's replicas may replay, and must take the region's history.
         if (headSeqNo == 0 && !longestPeers.isEmpty()) {
             Source peer = longestPeers.getFirst();
-            return Optional.of(new Selection(peer, peer.status().replayStartSeqNo() > 0));
+            return Optional.of(new Selection(
+                    peer, peer.status().replayStartSeqNo() > 0 || !peer.status().continuesAfter(0)));
         }
         // Without a preferred source, a peer that is about to take over the WAN copy still follows this relay.
         boolean awaitsPeer = access != Access.NONE && preferred.isEmpty();

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,9 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
     /** Long enough to poll the other regions for the missing records. */
     private static final long GAP_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
 
+    /** Long enough for new TCP connections to leave slow start. */
+    private static final Duration MAX_OVERLAP = Duration.ofMillis(1500);
+
     private final RoleContext context;
     private final SegmentLog log;
     private final Consumer<Catalog> catalogListener;
@@ -50,9 +54,10 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
     private final BackfillForwarder forwarder;
     private final List<EventLoop.Timer> timers;
 
-    /** The established stream. It stays open until its successor is established, so that a switch costs no lag. */
+    // A switch of parents overlaps the streams, so that it costs no lag: a successor becomes active once its source
+    // answers, and its predecessor stays open until it has caught up.
+    private @Nullable InboundStream predecessor;
     private @Nullable InboundStream active;
-
     private @Nullable InboundStream successor;
     private Upstream upstream = Upstream.NONE;
     private long gaplessNanos;
@@ -108,7 +113,10 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
     @Override
     public void onArrival(InboundStream stream, long sentNanos, long payloadBytes) {
         if (stream.equals(successor)) {
-            closeStream(active);
+            closeStream(predecessor);
+            InboundStream replaced = active;
+            context.loop().schedule(MAX_OVERLAP, () -> closeStream(replaced));
+            predecessor = replaced;
             active = stream;
             successor = null;
             LOG.info(
@@ -120,20 +128,25 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         if (!context.isInRegion(stream.getSource().node())) {
             liveWanBytes += payloadBytes;
         }
-        forwarder.recordLiveArrival(stream.getSource(), sentNanos, payloadBytes);
+        if (stream.equals(active)) {
+            forwarder.recordLiveArrival(stream.getSource(), sentNanos, payloadBytes);
+        }
     }
 
     @Override
     public void onBatch(InboundStream stream, Batch batch) {
         long seqNo = batch.lastSeqNo();
+        if (stream.equals(active) && seqNo >= log.getHeadSeqNo()) {
+            closeStream(predecessor);
+        }
         if (batch.firstSeqNo() == log.getHeadSeqNo() + 1) {
             publisher.publishBatch(batch);
             if (batch.hasCatalog()) {
                 observeCatalog();
             }
         } else if (seqNo > log.getHeadSeqNo() || log.getHistory().conflictsWith(seqNo, stream.getHistory(), seqNo)) {
-            // The predecessor advanced the log past the position at which the source compared histories, so the
-            // overlap is compared here.
+            // Another stream has advanced the log past the position at which this source compared histories, so the
+            // overlap is compared here, before this stream appends again.
             stream.close();
         }
     }
@@ -231,8 +244,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
                     headSeqNo + 1,
                     start.get().afterSeqNo(),
                     source.node());
-            closeStream(active);
-            closeStream(successor);
+            Stream.of(predecessor, active, successor).forEach(RelayFeed::closeStream);
             gapCount += headSeqNo > 0 || !isPeer(source) ? 1 : 0;
             gaplessNanos = context.loop().getNanoTime();
             publisher.resetLog(start.get());

@@ -49,7 +49,12 @@ final class FrameSender {
     private long lastHeardNanos;
     private long newestEchoNanos;
 
-    FrameSender(RoleContext context, Address subscriber, Subscribe request, Counter retransmitCounter) {
+    FrameSender(
+            RoleContext context,
+            Address subscriber,
+            Subscribe request,
+            CongestionWindow window,
+            Counter retransmitCounter) {
         this.context = context;
         this.subscriber = subscriber;
         this.subscriptionId = request.subscriptionId();
@@ -58,7 +63,7 @@ final class FrameSender {
         this.reorderNanos = context.isInRegion(subscriber.node()) ? LOCAL_REORDER_NANOS : WAN_REORDER_NANOS;
         this.lastHeardNanos = context.loop().getNanoTime();
         this.newestEchoNanos = lastHeardNanos;
-        this.window = new CongestionWindow(lastHeardNanos);
+        this.window = window;
     }
 
     boolean canSend() {

@@ -144,13 +144,16 @@ abstract class LogCursor<T> {
             return bufferedSeqNo;
         }
 
-        /** An interval without a matching record is left for the next frame to cover. */
+        /**
+         * An interval without a matching record is left for the next frame to cover. Before a hole there is no next
+         * frame, and the subscriber recognizes the gap only once its position has reached the hole.
+         */
         @Override
         void flushBuffer(FrameSender sender) {
-            if (buffer.isEmpty()) {
+            if (buffer.isEmpty() && !(isAtHole() && bufferedSeqNo > sentSeqNo)) {
                 return;
             }
-            Tick tick = buffer.getLast() instanceof Tick last ? last : null;
+            Tick tick = !buffer.isEmpty() && buffer.getLast() instanceof Tick last ? last : null;
             sender.sendBatch(new Batch(sentSeqNo + 1, bufferedSeqNo, tick, RecordCodec.encodeRecords(buffer, false)));
             sentSeqNo = bufferedSeqNo;
             buffer.clear();

@@ -46,7 +46,9 @@ public final class Publisher implements AutoCloseable {
     private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
     private final DecodedBatchCache decodedBatches = new DecodedBatchCache();
     private final Counter retransmitCounter;
-    private final EventLoop.Timer timer;
+    private final List<EventLoop.Timer> timers;
+    private long bytesThisSecond;
+    private long logBytesPerSecond;
 
     public Publisher(RoleContext context, SegmentLog log, Supplier<Upstream> upstream) {
         this.context = context;
@@ -59,7 +61,12 @@ public final class Publisher implements AutoCloseable {
         Gauge.builder("tidemark.channel.subscriptions", subscriptions, Map::size)
                 .tag("role", role)
                 .register(context.metrics());
-        timer = loop.schedulePeriodically(TIMER_INTERVAL, this::serveSubscriptions);
+        timers = List.of(
+                loop.schedulePeriodically(TIMER_INTERVAL, this::serveSubscriptions),
+                loop.schedulePeriodically(Duration.ofSeconds(1), () -> {
+                    logBytesPerSecond = bytesThisSecond;
+                    bytesThisSecond = 0;
+                }));
         endpoint.onMessage(Subscribe.class, loop, this::handleSubscribe);
         endpoint.onMessage(Credit.class, loop, this::handleCredit);
         endpoint.onMessage(Unsubscribe.class, loop, (_, message) -> subscriptions.remove(message.subscriptionId()));
@@ -70,6 +77,7 @@ public final class Publisher implements AutoCloseable {
     /** Appends {@code batch} to the log, and forwards it without waiting for the disk. */
     public void publishBatch(Batch batch) {
         log.append(batch);
+        bytesThisSecond += StreamMessages.getCreditBytes(batch);
         if (batch.hasCatalog()) {
             endConflictingSubscriptions();
         }
@@ -88,7 +96,7 @@ public final class Publisher implements AutoCloseable {
 
     @Override
     public void close() {
-        timer.cancel();
+        timers.forEach(EventLoop.Timer::cancel);
     }
 
     private void handleSubscribe(Address subscriber, Subscribe request) {
@@ -102,7 +110,9 @@ public final class Publisher implements AutoCloseable {
             LogCursor<?> cursor = filter == null
                     ? new LogCursor.Unfiltered(log, request.afterSeqNo())
                     : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedBatches);
-            FrameSender sender = new FrameSender(context, subscriber, request, retransmitCounter);
+            CongestionWindow window =
+                    new CongestionWindow(() -> logBytesPerSecond, context.loop().getNanoTime());
+            FrameSender sender = new FrameSender(context, subscriber, request, window, retransmitCounter);
             subscription = new Subscription(subscriber, request, sender, cursor);
             subscriptions.put(request.subscriptionId(), subscription);
         }

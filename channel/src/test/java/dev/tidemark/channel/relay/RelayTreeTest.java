@@ -133,6 +133,20 @@ class RelayTreeTest {
     }
 
     @Test
+    void reportsGapToShardWithNoRecordJustBeforeTheHole() {
+        SimulatedChannel channel = new SimulatedChannel(12, SHORT_RETENTION, 3, "eu").startNodes();
+        channel.setReplayFloor(0);
+        CheckedShard shard = channel.subscribeShard("eu", 0, 1_000_000);
+        channel.commitBatch(channel.getHistory().addDocuments(1, 10, false));
+        channel.waitUntil(() -> channel.isCurrent("eu-3"), SECOND);
+        channel.cutLinks("eu", "home");
+        channel.runWrites(Duration.ofSeconds(10));
+        channel.healLinks();
+        channel.waitUntil(shard::isCurrent, Duration.ofSeconds(6));
+        assertThat(shard.getGapCount()).isEqualTo(1);
+    }
+
+    @Test
     void waitsForRestartingRelayThatHoldsThePosition() {
         SimulatedChannel channel = new SimulatedChannel(7, SHORT_RETENTION, 3, "eu").startNodes();
         channel.setReplayFloor(0);
