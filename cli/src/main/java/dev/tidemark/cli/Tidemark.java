@@ -29,6 +29,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             NodeCommand.class,
             LocalCommand.class,
             DemoCommand.class,
+            LoadCommand.class,
             StatusCommand.class,
             RebuildCommand.class,
             BenchCommand.class,

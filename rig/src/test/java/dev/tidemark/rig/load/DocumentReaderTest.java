@@ -1,0 +1,140 @@
+package dev.tidemark.rig.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.rig.load.DocumentReader.Document;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+class DocumentReaderTest {
+    private static final String CSV =
+            "id,title,price,day\n1,\"desk, oak\",1250.5,2024-01-02\n2,café chair,20,2024-01-31\n";
+    private static final String FIRST = "{\"id\":1,\"title\":\"desk, oak\",\"price\":1250.5,\"day\":\"2024-01-02\"}";
+    private static final String SECOND = "{\"id\":2,\"title\":\"café chair\",\"price\":20,\"day\":\"2024-01-31\"}";
+
+    @TempDir
+    Path directory;
+
+    private final InputOptions options = new InputOptions();
+    private JsonNode mappings;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                CSV,
+                "\uFEFFid;title;price;day\r\n1;desk, oak;1.250,50;02.01.2024\r\n;;;\r\n\r\n2;café chair;20,00;31.01.2024\r\n",
+                "Export,,,\n\nid, title, price, day,\n1, \"desk, oak\",\"$1,250.50\",1/2/2024,\n2,café chair ,$20,1/31/2024",
+                "sep=;\nid;title;price;day\n1;desk, oak;1 250,5 €;2/1/2024\nid;title;price;day\n2;café chair;20;31/1/2024\n",
+                "id\ttitle\tprice\tday\r1\tdesk, oak\t1.2505E3\tJan 2, 2024\r2\tcafé chair\t20.0\t31-JAN-2024\r",
+                "\uFEFF" + FIRST + "\r\n\r\n" + SECOND,
+                " [" + FIRST + ",\n" + SECOND + "]\n"
+            })
+    void readsEverySpellingAsTheSameDocuments(String content) throws IOException {
+        assertThat(readAll(content.getBytes(UTF_8))).containsExactly(FIRST, SECOND);
+        assertThat(mappings.findValuesAsString("type")).containsExactly("long", "text", "keyword", "double", "date");
+    }
+
+    @Test
+    void readsGzipAndReportsTruncation() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(CSV.getBytes(UTF_8));
+        }
+        assertThat(readAll(bytes.toByteArray())).containsExactly(FIRST, SECOND);
+        assertThatThrownBy(() -> readAll(Arrays.copyOf(bytes.toByteArray(), 40)))
+                .hasMessageContaining("truncated");
+    }
+
+    @Test
+    void requiresTheEncodingOfOtherText() throws IOException {
+        assertThatThrownBy(() -> readAll(CSV.getBytes(ISO_8859_1))).hasMessageContaining("--encoding");
+        options.encoding = ISO_8859_1;
+        assertThat(readAll(CSV.getBytes(ISO_8859_1))).containsExactly(FIRST, SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "2024-01-02 13:04 | 2024-01-02T13:04:00Z",
+                "2024-01-02T13:04:05.25+02:00 | 2024-01-02T11:04:05.250Z",
+                "2024-01-02 13:04:05 -0500 | 2024-01-02T18:04:05Z",
+                "1/13/2024 1:04:05 PM | 2024-01-13T13:04:05Z",
+                "2 January 2024 | 2024-01-02",
+                "00501 | 00501"
+            })
+    void convertsCell(String cell, String expected) throws IOException {
+        assertThat(readAll(("a;b\nx;" + cell).getBytes(UTF_8)))
+                .containsExactly("{\"a\":\"x\",\"b\":\"" + expected + "\"}");
+    }
+
+    @Test
+    void stopsAtAmbiguousValuesUntilAnOptionDecides() throws IOException {
+        byte[] content = "day;price\n01/02/2024;1.234\n".getBytes(UTF_8);
+        assertThatThrownBy(() -> readAll(content)).hasMessageContainingAll("line 2", "01/02/2024", "--date-order");
+        options.dateOrder = InputOptions.DateOrder.DMY;
+        assertThatThrownBy(() -> readAll(content)).hasMessageContainingAll("line 2", "1.234", "--decimal-separator");
+        options.decimalSeparator = InputOptions.DecimalSeparator.COMMA;
+        assertThat(readAll(content)).containsExactly("{\"day\":\"2024-02-01\",\"price\":1234}");
+    }
+
+    @Test
+    void rejectsBadRowsWithTheirLineNumbers() throws IOException {
+        String csv = "id,text,price\n1,\"two\nlines\",5\n\n2,a,free\n3,a,1,extra\n,a,1\n5,a,N/A\n6,a,2\n7,a,3\n";
+        assertThat(readAll(csv.getBytes(UTF_8)).stream().filter(line -> !line.startsWith("{")))
+                .containsExactly(
+                        "5: column [price]: [free] is not a long as this column spells it",
+                        "6: expected 3 columns, got 4",
+                        "7: the id field [id] is empty, or neither a string nor a number");
+        assertThat(readAll("{\"a\":1}\n\n{\"a\":\n[]\n{\"a\":1.10}".getBytes(UTF_8)))
+                .map(line -> line.startsWith("{") ? line : line.substring(0, 2))
+                .containsExactly("{\"a\":1}", "3:", "4:", "{\"a\":1.10}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "1,desk,20 | --columns",
+                "a,b,a | two columns are named [a]",
+                "a,b | no records",
+                "[{\"a\":1},{ | line 1: invalid JSON",
+                "{\"items\":[{},{}]} | array of objects in [items]",
+                "{\"index\":{}} | _bulk"
+            })
+    void namesTheCauseOfAnUnusableFile(String content, String expectedMessage) {
+        assertThatThrownBy(() -> readAll(content.getBytes(UTF_8))).hasMessageContainingAll("input", expectedMessage);
+    }
+
+    private List<String> readAll(byte[] content) throws IOException {
+        List<String> lines = new ArrayList<>();
+        Consumer<Row.Rejected> rejections = row -> lines.add(row.lineNumber() + ": " + row.reason());
+        try (InputFile file = new InputFile(Files.write(directory.resolve("input"), content), options, _ -> {})) {
+            mappings = DocumentReader.proposeMappings(file);
+            DocumentReader reader = new DocumentReader(file, mappings, _ -> {});
+            for (Document document = reader.readDocument(rejections);
+                    document != null;
+                    document = reader.readDocument(rejections)) {
+                lines.add(document.source().toString());
+            }
+        }
+        return lines;
+    }
+}
