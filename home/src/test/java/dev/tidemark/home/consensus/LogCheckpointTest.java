@@ -1,0 +1,49 @@
+package dev.tidemark.home.consensus;
+
+import static dev.tidemark.home.consensus.LogCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.home.consensus.LogCluster.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Log purge, and the copy of a checkpoint to a node that needs purged entries. */
+class LogCheckpointTest {
+    @Test
+    void copiesACheckpointToALaggingAndToAWipedNode(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.settings.put(ConsensusSettings.RETENTION_BYTES.key(), "128kb");
+            cluster.settings.put(ConsensusSettings.MAX_RETENTION_BYTES.key(), "256kb");
+            cluster.startAll();
+            cluster.assertConverged();
+            String lagging = cluster.listFollowers().get(0);
+            String other = cluster.listFollowers().get(1);
+            cluster.killNode(lagging);
+            cluster.writeValues(1000, 1000);
+            for (Node node : cluster.listNodes()) {
+                await().ignoreExceptions()
+                        .until(() -> cluster.listLogFiles(node.name(), "log_.*").size() <= 12);
+            }
+
+            cluster.startAll();
+            cluster.assertConverged();
+            assertThat(cluster.getNode(lagging).state().installCount).isOne();
+
+            cluster.killNode(other);
+            cluster.wipeDisk(other);
+            cluster.startAll();
+            cluster.assertConverged();
+            assertThat(cluster.getNode(other).state().installCount).isOne();
+            for (Node node : cluster.listNodes()) {
+                await().ignoreExceptions()
+                        .until(() -> cluster.listLogFiles(node.name(), "large").isEmpty());
+            }
+
+            cluster.killAll();
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package dev.tidemark.home.consensus;
+
+import static dev.tidemark.home.consensus.LogCluster.assertRemainsTrue;
+import static dev.tidemark.home.consensus.LogCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.home.consensus.LogCluster.Node;
+import dev.tidemark.home.consensus.MemberStatus.Activity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts with old and empty disks. */
+@Execution(ExecutionMode.CONCURRENT)
+class LogRestartTest {
+    /** Plain Raft elects one of the two nodes that lack the writes, and loses them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForTheOnlyHolderOfAcknowledgedWrites(boolean wiped, @TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.assertConverged();
+            String forgetful = cluster.listFollowers().get(0);
+            String lagging = cluster.listFollowers().get(1);
+            cluster.copyDisk(forgetful, "backup");
+            cluster.isolateNode(lagging);
+            cluster.writeValues(100, 8);
+            String holder = cluster.listNodes().stream()
+                    .map(Node::name)
+                    .filter(name -> !name.equals(forgetful) && !name.equals(lagging))
+                    .findFirst()
+                    .orElseThrow();
+
+            cluster.killNode(forgetful);
+            cluster.killNode(holder);
+            cluster.copyDisk("backup", forgetful);
+            if (wiped) {
+                cluster.wipeDisk(forgetful);
+            }
+            cluster.healPartition();
+            Node restarted = cluster.startNode(forgetful);
+            assertRemainsTrue(
+                    () -> cluster.findLeader().isEmpty() && !restarted.log().isRecovered());
+
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+
+    /** The leader's match index for the follower is past the end of the follower's log. */
+    @Test
+    void repairsAnOldDiskUnderTheSameLeaderAndId(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.assertConverged();
+            String follower = cluster.listFollowers().getFirst();
+            MemberId id = cluster.getMemberId(follower);
+            cluster.copyDisk(follower, "backup");
+            cluster.writeValues(500, 600);
+            cluster.assertConverged();
+
+            cluster.killNode(follower);
+            cluster.copyDisk("backup", follower);
+            cluster.startAll();
+
+            assertThat(cluster.getNode(follower).state().listValues()).hasSizeGreaterThan(500);
+            assertThat(cluster.getMemberId(follower)).isEqualTo(id);
+            cluster.assertConverged();
+        }
+    }
+
+    /** The leader has purged nothing, so it has no snapshot to offer. */
+    @Test
+    void replacesAWipedMemberAndItsOldDiskAgain(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(100, 8);
+            MemberId oldId = cluster.getMemberId("log0");
+            cluster.killNode("log0");
+            cluster.copyDisk("log0", "backup");
+            cluster.wipeDisk("log0");
+            cluster.startAll();
+
+            assertThat(cluster.getMemberId("log0")).isNotEqualTo(oldId);
+            assertThat(cluster.getNode("log0").state().installCount).isZero();
+            cluster.killNode("log1");
+            cluster.assertConverged();
+
+            cluster.startAll();
+            cluster.killNode("log0");
+            cluster.copyDisk("backup", "log0");
+            cluster.startAll();
+            cluster.killNode("log2");
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void neverBootstrapsWhileAMemberIsSilentOrHoldsAHistory(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.assertConverged();
+            cluster.killAll();
+            cluster.wipeDisk("log0");
+            cluster.wipeDisk("log1");
+
+            cluster.startNode("log0");
+            cluster.startNode("log1");
+            assertRemainsTrue(() -> cluster.getStatus("log0").identity().group() == null);
+            cluster.startNode("log2");
+            assertRemainsTrue(() -> cluster.findLeader().isEmpty()
+                    && cluster.getStatus("log0").identity().group() == null);
+
+            // The operator restores the lost majority from the survivor's directory.
+            cluster.killAll();
+            cluster.copyDisk("log2", "log0");
+            cluster.copyDisk("log2", "log1");
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void resumesWithoutADeadMemberOnlyWhenForced(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.assertConverged();
+            cluster.killNode("log0");
+            cluster.killNode("log1");
+            cluster.settings.put(ConsensusSettings.FORCE_RECOVERY.key(), "log0");
+            cluster.startNode("log1");
+            assertRemainsTrue(() -> cluster.getStatus("log1").activity() == Activity.INACTIVE);
+
+            cluster.killNode("log1");
+            cluster.settings.put(ConsensusSettings.FORCE_RECOVERY.key(), "log1");
+            cluster.startNode("log1");
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void restartsUnderANewIdWhileOneOfFiveIsDead(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 5)) {
+            cluster.startAll();
+            cluster.writeValues(100, 8);
+            cluster.killNode("log4");
+            for (String name : List.of("log0", "log1")) {
+                MemberId oldId = cluster.getMemberId(name);
+                cluster.killNode(name);
+                cluster.writeValues(100, 8);
+                Node restarted = cluster.startNode(name);
+                await().until(restarted.log()::isRecovered);
+                assertThat(cluster.getMemberId(name)).isNotEqualTo(oldId);
+                assertThat(restarted.state().clearCount).isZero();
+            }
+            cluster.killNode("log2");
+            cluster.assertConverged();
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+}
