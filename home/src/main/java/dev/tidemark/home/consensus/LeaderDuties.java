@@ -17,6 +17,7 @@ final class LeaderDuties {
 
     private final RoleContext context;
     private final StateMachineDriver driver;
+private final Duration majorityTimeout;
     private CompletableFuture<?> resignation = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
     private long lastPollNanos;
@@ -24,6 +25,7 @@ final class LeaderDuties {
     LeaderDuties(RoleContext context, StateMachineDriver driver) {
         this.context = context;
         this.driver = driver;
+this.majorityTimeout = context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(3);
         this.lastPollNanos = context.loop().getNanoTime();
     }
 
@@ -31,13 +33,14 @@ final class LeaderDuties {
         long lastLedTerm = driver.getLastLedTerm();
         LeaderTerm led = driver.getLeaderTerm();
         if (led != null && !led.hasEnded()) {
-            // Ratis's notification is lost if it comes just before the driver starts the term.
-            if (!member.isLeader(led.getTerm())) {
+            // Ratis's notification is lost if it comes just before the driver starts the term. And Ratis checks its
+            // majority only while no entry is appended, so a cut-off leader would accept writes indefinitely.
+            if (!member.isLeader(led.getTerm()) || !member.hasActiveMajority(majorityTimeout)) {
                 driver.endLeadership(led);
             } else if (membershipChange.isDone()
                     && context.loop().getNanoTime() - lastPollNanos >= POLL_INTERVAL_NANOS) {
                 lastPollNanos = context.loop().getNanoTime();
-                membershipChange = updateMembership(member);
+                membershipChange = updateMembership(member, led);
             }
         } else if (member.isLeader(lastLedTerm) && resignation.isDone()) {
             // The term accepts no more appends, so only an election lets writes continue.
@@ -54,22 +57,26 @@ final class LeaderDuties {
         }
     }
 
-    private CompletableFuture<?> updateMembership(RatisMember member) {
+    private CompletableFuture<?> updateMembership(RatisMember member, LeaderTerm led) {
         List<String> logNodes = context.getTopology().listLogNodes();
-        MemberIdentity identity = member.getIdentity();
         return StatusRound.pollNodes(context.endpoint(), logNodes)
-                .thenComposeAsync(
-                        round -> {
-                            List<MemberId> members = member.listStableMembers();
-                            Optional<List<MemberId>> change =
-                                    MembershipPlanner.planChange(identity, members, logNodes, round);
-                            if (members.isEmpty() || change.isEmpty()) {
-                                return CompletableFuture.completedFuture(true);
-                            }
-                            LOG.info("changing the members from {} to {}", members, change.get());
-                            return member.changeMembers(change.get());
-                        },
-                        context.loop());
+                .thenComposeAsync(round -> changeMembers(member, led, logNodes, round), context.loop());
+    }
+
+    private CompletableFuture<Boolean> changeMembers(
+            RatisMember member, LeaderTerm led, List<String> logNodes, StatusRound round) {
+        List<MemberId> members = member.listStableMembers();
+        Optional<List<MemberId>> change = MembershipPlanner.planChange(member.getIdentity(), members, logNodes, round);
+        if (led.hasEnded() || members.isEmpty() || change.isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        if (!change.get().contains(member.getIdentity().id())) {
+            // A successor removes this node sooner than an election after its removal would end.
+            driver.endLeadership(led);
+            return CompletableFuture.completedFuture(false);
+        }
+        LOG.info("changing the members from {} to {}", members, change.get());
+        return member.changeMembers(change.get());
     }
 
     private static void awaitCompletion(CompletableFuture<?> future) {

@@ -240,8 +240,14 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     private void purgeLog() throws IOException {
         RatisMember current = member;
-        if (current != null && current.findFailure().isEmpty()) {
+        if (current == null) {
+            return;
+        }
+        try {
             current.purgeLog(retention);
+        } catch (IllegalStateException | IllegalArgumentException e) {
+            // Ratis closes its log on a write error, at any moment.
+            throw new IOException(current.findFailure().orElseThrow(() -> e), e);
         }
     }
 

@@ -58,7 +58,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
      * @throws UncheckedIOException if the node's Raft port cannot be bound
      */
     public static RaftReplicatedLog start(RoleContext context, Path directory, ReplicatedStateMachine stateMachine) {
-        checkPort(context.node());
+        checkPort(context.node(), context.node().resolveBindHost(context.settings()));
         LogStorage storage = new LogStorage(directory);
         RaftReplicatedLog log = new RaftReplicatedLog(context, storage, stateMachine);
         context.endpoint().onRequest(MemberStatusRequest.class, log.statusLoop, (_, _) -> log.reportStatus());
@@ -88,7 +88,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                     return append.result();
                 }
             }
-            driver.endLeadership(led.hasEnded() ? led : null);
+            if (led.hasEnded()) { driver.endLeadership(led); }
         }
         return CompletableFuture.failedFuture(
                 new LeadershipLostException("this node does not lead term " + term, false));
@@ -150,13 +150,13 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     /** The server binds later and retries forever, so a wrong address would otherwise only be logged. */
-    private static void checkPort(NodeSpec node) {
+    private static void checkPort(NodeSpec node, String host) {
         try (ServerSocket socket = new ServerSocket()) {
             socket.setReuseAddress(true);
-            socket.bind(new InetSocketAddress(node.host(), node.raftPort()));
+            socket.bind(new InetSocketAddress(host, node.raftPort()));
         } catch (IOException e) {
             throw new UncheckedIOException(
-                    "node [" + node.name() + "] cannot bind its Raft port " + node.host() + ":" + node.raftPort() + ": "
+                    "node [" + node.name() + "] cannot bind its Raft port " + host + ":" + node.raftPort() + ": "
                             + e.getMessage(),
                     e);
         }

@@ -35,21 +35,18 @@ final class RatisConfiguration {
     static RaftProperties createProperties(NodeSpec node, Settings settings, Path storageDirectory) {
         RaftProperties properties = new RaftProperties();
         RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
-        configureNetwork(properties, node);
+        configureNetwork(properties, node.resolveBindHost(settings), node.raftPort());
         configureTimeouts(
                 properties, settings.get(ConsensusSettings.ELECTION_TIMEOUT).toMillis());
         configureLog(properties, settings.get(ConsensusSettings.RETENTION_BYTES));
         return properties;
     }
 
-    private static void configureNetwork(RaftProperties properties, NodeSpec node) {
+    private static void configureNetwork(RaftProperties properties, String host, int port) {
         RaftConfigKeys.Rpc.setType(properties, new GuardedRpcType());
-        GrpcConfigKeys.Server.setHost(properties, node.host());
-        GrpcConfigKeys.Server.setPort(properties, node.raftPort());
-        // A member has at most eight connections each way; the default is two threads per core.
-        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
-        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
-        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
+        GrpcConfigKeys.Server.setHost(properties, host);
+        GrpcConfigKeys.Server.setPort(properties, port);
+        
         GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf(4 * MEBIBYTE));
         // Checkpoints travel on the bulk lane, so Ratis only notifies the follower.
         Log.Appender.setInstallSnapshotEnabled(properties, false);
@@ -66,7 +63,7 @@ final class RatisConfiguration {
         // By default, the server closes itself after a pause of 60 s.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
         // A joining member restarts its server to install a checkpoint.
-        RaftServerConfigKeys.setStagingTimeout(properties, ofMillis(5000));
+        RaftServerConfigKeys.setStagingTimeout(properties, ofMillis(5000 + 3 * electionTimeoutMillis));
         // An append is never retried, so the cached replies only take memory.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, ofMillis(1000));
     }

@@ -150,6 +150,15 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         return division.getInfo().isLeader() && getTerm() == term;
     }
 
+    /** Returns whether this leader and the followers that answered within {@code timeout} form a majority. */
+    boolean hasActiveMajority(Duration timeout) {
+        Collection<RaftPeer> peers = division.getRaftConf().getCurrentPeers();
+        long activeCount = listActiveFollowers(timeout)
+                .filter(follower -> peers.contains(follower.getPeer()))
+                .count();
+        return 2 * (activeCount + 1) > peers.size();
+    }
+
     /** Returns the members, or empty during a membership change. */
     List<MemberId> listStableMembers() {
         RaftConfiguration configuration = division.getRaftConf();
@@ -189,7 +198,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .build();
         // The division appends on this thread; the server would hand each request to a pool and wait for it.
         var _ = submitRequest(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
-                .thenAccept(succeeded -> driver.endLeadership(succeeded ? null : append.owner()));
+                .thenAccept(succeeded -> { if (!succeeded) { driver.endLeadership(append.owner()); } });
     }
 
     CompletableFuture<Boolean> changeMembers(List<MemberId> members) {
@@ -204,8 +213,9 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
     /** Transfers leadership to the most current follower, or steps down if no follower is responsive. */
     CompletableFuture<Boolean> resignLeadership() {
-        RaftPeerId successor = listActiveFollowers(TRANSFER_TIMEOUT)
-                .filter(follower -> division.getRaftConf().getPeer(follower.getId()) != null)
+        List<String> logNodes = context.getTopology().listLogNodes();
+RaftPeerId successor = listActiveFollowers(TRANSFER_TIMEOUT)
+                .filter(follower -> division.getRaftConf().getPeer(follower.getId()) != null && logNodes.contains(MemberId.parseId(follower.getId().toString()).node()))
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
                 .map(FollowerInfo::getId)
                 .orElse(null);

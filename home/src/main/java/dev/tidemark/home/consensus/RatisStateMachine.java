@@ -3,6 +3,10 @@ package dev.tidemark.home.consensus;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -44,6 +48,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final StateMachineDriver driver;
     private final Listener listener;
     private volatile LogPosition snapshotPosition;
+private volatile @Nullable DivisionInfo divisionInfo;
 
     RatisStateMachine(StateMachineDriver driver, LogPosition durablePosition, Listener listener) {
         this.driver = driver;
@@ -59,6 +64,12 @@ final class RatisStateMachine extends BaseStateMachine {
     /** To Ratis, the durable state is a snapshot without files. */
     void setSnapshotPosition(LogPosition position) {
         snapshotPosition = position;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
+        super.initialize(server, groupId, storage);
+        divisionInfo = server.getDivision(groupId).getInfo();
     }
 
     @Override
@@ -130,10 +141,6 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     private DivisionInfo getInfo() {
-        try {
-            return getServer().join().getDivision(getGroupId()).getInfo();
-        } catch (IOException e) {
-            throw new IllegalStateException("the server of group " + getGroupId() + " is closed", e);
-        }
+        return Objects.requireNonNull(divisionInfo);
     }
 }

@@ -64,7 +64,7 @@ final class StateMachineDriver {
         }
         deliverLeadershipLoss();
         // A restarted server replays from the durable position, which may be behind the applied one.
-        if (position.index() <= appliedPosition.index() || !invoke(() -> stateMachine.applyEntry(position, payload))) {
+        if (suspended || position.index() <= appliedPosition.index() || !invokeCallback(() -> stateMachine.applyEntry(position, payload))) {
             return;
         }
         appliedPosition = position;
@@ -82,7 +82,7 @@ final class StateMachineDriver {
             leaderTerm = new LeaderTerm(term);
             lastLedTerm = term;
             LOG.info("leading term {}", term);
-            invoke(() -> stateMachine.onLeadershipGained(term));
+            invokeCallback(() -> stateMachine.onLeadershipGained(term));
         }
     }
 
@@ -99,9 +99,7 @@ final class StateMachineDriver {
         if (led != null && led.hasEnded()) {
             leaderTerm = null;
             LOG.info("no longer leading term {}", led.getTerm());
-            if (!closed) {
-                stateMachine.onLeadershipLost();
-            }
+            invokeCallback(stateMachine::onLeadershipLost);
             led.failAppends();
         }
     }
@@ -152,8 +150,7 @@ final class StateMachineDriver {
     }
 
     /** Ratis would swallow an exception and close the server, while a bug must stop the process. */
-    private boolean invoke(Runnable call) {
-        if (suspended || closed) {
+    private boolean invokeCallback(Runnable call) { if (closed) {
             return false;
         }
         try {

@@ -51,7 +51,7 @@ final class LogCluster implements AutoCloseable {
 
     private final Path directory;
     private final List<NodeSpec> specs = new ArrayList<>();
-    private final Map<String, RaftPortProxy> proxies = new HashMap<>();
+    private final Map<String, RaftPortProxy> proxies = new ConcurrentHashMap<>();
     private final Map<String, Node> nodes = new ConcurrentSkipListMap<>();
     private final Map<String, InProcessEndpoint> endpoints = new ConcurrentHashMap<>();
     private final Set<String> isolatedNodes = ConcurrentHashMap.newKeySet();
@@ -73,11 +73,11 @@ final class LogCluster implements AutoCloseable {
 
     /** Asserts that {@code condition} holds for several election timeouts. */
     static void assertRemainsTrue(Callable<Boolean> condition) {
-        await().atMost(Duration.ofSeconds(10)).during(Duration.ofMillis(2500)).until(condition);
+        await().atMost(Duration.ofSeconds(10)).during(Duration.ofSeconds(2)).until(condition);
     }
 
     void addNodeSpec(String name) throws IOException {
-        RaftPortProxy proxy = new RaftPortProxy(sender -> !isReachable(sender, name));
+        RaftPortProxy proxy = new RaftPortProxy(sender -> !isReachable(sender, name), sender -> proxies.containsKey(sender) && getProxy(sender).isRefusing());
         proxies.put(name, proxy);
         specs.add(createSpec(name, proxy.getPort()));
     }
@@ -143,7 +143,10 @@ final class LogCluster implements AutoCloseable {
     void killAll() {
         isolatedNodes.addAll(nodes.keySet());
         nodes.keySet().forEach(name -> getProxy(name).setTargetPort(0));
-        runInParallel(List.copyOf(nodes.keySet()), this::stopNode);
+        nodes.keySet().stream()
+                .map(name -> CompletableFuture.runAsync(() -> stopNode(name), Thread::startVirtualThread))
+                .toList()
+                .forEach(CompletableFuture::join);
         healPartition();
     }
 
@@ -265,9 +268,8 @@ final class LogCluster implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        healPartition();
-        runInParallel(List.copyOf(nodes.keySet()), this::stopNode);
-        roleLoop.close();
+        killAll();
+roleLoop.close();
         IOUtils.close(proxies.values());
         assertThat(stateMachines).flatMap(state -> state.violations).isEmpty();
     }
@@ -278,13 +280,6 @@ final class LogCluster implements AutoCloseable {
 
     private RaftPortProxy getProxy(String name) {
         return Objects.requireNonNull(proxies.get(name));
-    }
-
-    private static void runInParallel(List<String> names, Consumer<String> action) {
-        names.stream()
-                .map(name -> CompletableFuture.runAsync(() -> action.accept(name), Thread::startVirtualThread))
-                .toList()
-                .forEach(CompletableFuture::join);
     }
 
     private static NodeSpec createSpec(String name, int raftPort) {

@@ -18,10 +18,10 @@ final class RaftPortProxy implements Closeable {
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Predicate<String> isBlocked;
+private final Predicate<String> isDead;
     private volatile int targetPort;
 
-    RaftPortProxy(Predicate<String> isBlocked) throws IOException {
-        this.isBlocked = isBlocked;
+    RaftPortProxy(Predicate<String> isBlocked, Predicate<String> isDead) throws IOException { this.isBlocked = isBlocked; this.isDead = isDead;
         Thread.ofPlatform().daemon().start(this::acceptConnections);
     }
 
@@ -30,9 +30,9 @@ final class RaftPortProxy implements Closeable {
     }
 
     /** Sets the node's port, or 0 to refuse connections. */
-    void setTargetPort(int port) {
-        targetPort = port;
-    }
+    void setTargetPort(int port) { targetPort = port; }
+
+boolean isRefusing() { return targetPort == 0; }
 
     @Override
     public void close() throws IOException {
@@ -72,7 +72,7 @@ final class RaftPortProxy implements Closeable {
                     sender.compareAndSet("", id.find() ? id.group(1) : "");
                 }
                 while (isBlocked.test(sender.get()) && !listener.isClosed()) {
-                    if (targetPort == 0) {
+                    if (targetPort == 0 || isDead.test(sender.get())) {
                         return;
                     }
                     Thread.sleep(10);
