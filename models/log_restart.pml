@@ -2,7 +2,8 @@
  * The restart rule of a log node (LogRecovery and MemberGuard in dev.tidemark.home.consensus), on top of Raft.
  *
  * A restarted node cannot tell an old disk from a current one. It takes no part in Raft until every member has
- * answered one round of status requests, and then obeys two floors: the highest term and the best log that it heard.
+ * answered two consecutive rounds of status requests, and then obeys two floors: the highest term and the best log
+ * that it heard.
  * A node that rejoins under a new member id is "retired": its old id never votes or acknowledges again. The
  * membership change that admits the new id is standard Raft and is not modelled.
  *
@@ -12,12 +13,14 @@
  * Checked: one leader per term; every later leader holds each committed entry; and from every reachable state, a
  * leader can be elected once the faults stop.
  *
- * Parameters: N nodes, of which the first CANDIDATES may campaign; TERMS elections; RESTARTS restarts, of which at
- * most LOSSES return an old disk or retire the node. The rule tolerates LOSSES <= (N - 1) / 2.
+ * Parameters: N nodes, of which the first CANDIDATES may campaign; TERMS elections; RESTARTS restarts among the
+ * first FAULTY nodes, of which at most LOSSES return an old disk or retire the node.
+ * The rule tolerates LOSSES <= (N - 1) / 2.
  *
  * Each flag removes one part of the rule:
  *   NO_RECOVERY            a restarted node resumes at once, as in plain Raft
  *   MAJORITY_ROUND         a majority that is not recovering completes a round in place of every member
+ *   ONE_ROUND              one round is enough
  *   NO_VOTE_TERM_FLOOR     it votes at or below the highest term heard
  *   NO_APPEND_TERM_FLOOR   it acknowledges a leader below the highest term heard
  *   NO_VOTE_LOG_FLOOR      it votes for a log that is behind the best heard
@@ -32,6 +35,9 @@
 #endif
 #ifndef CANDIDATES
 #define CANDIDATES N
+#endif
+#ifndef FAULTY
+#define FAULTY N
 #endif
 #ifndef TERMS
 #define TERMS 2
@@ -64,6 +70,7 @@ bool voted[N];
 /* In memory. responses holds a candidate's votes or a leader's acknowledgements, its own sync included. */
 byte role[N], responses[N], term_floor[N], log_floor[N];
 byte heard[N], heard_voting[N], best_heard[N];
+bool second_round[N];
 
 /* History, as sets of terms: the entries of each leader's log, and the terms that committed their entry. */
 byte entries[TERMS + 1], previous_term[TERMS + 1], committed;
@@ -109,6 +116,11 @@ hidden byte i, j, best, supporters, electable, floor[N];
 #define REPORTED_LOG(n) (role[n] == RETIRED -> 0 : last_term[n])
 #define RECEIVES_ENTRIES(n) false
 #endif
+#ifdef ONE_ROUND
+#define IS_LAST_ROUND(n) true
+#else
+#define IS_LAST_ROUND(n) second_round[n]
+#endif
 #ifdef MAJORITY_ROUND
 #define IS_ROUND_COMPLETE(n) ((heard[n] | BIT(n)) == EVERY_NODE || IS_MAJORITY(heard_voting[n]))
 #else
@@ -125,7 +137,7 @@ inline follow(n, t) {
 }
 
 inline clear_round(n) {
-  heard[n] = 0; heard_voting[n] = 0; best_heard[n] = 0
+  heard[n] = 0; heard_voting[n] = 0; best_heard[n] = 0; second_round[n] = false
 }
 
 /* A leader replicates its entry before its own sync, so a power loss may drop it. */
@@ -167,9 +179,9 @@ proctype Node(byte n) {
        for (i : term[n] + 1 .. TERMS) { assert(entries[i] == 0 || (entries[i] & BIT(term[n]))) }
        skip
      }
-  :: d_step { restart_count < RESTARTS && role[n] != RETIRED -> restart(n) }
+  :: d_step { n < FAULTY && restart_count < RESTARTS && role[n] != RETIRED -> restart(n) }
   :: atomic {
-       restart_count < RESTARTS && loss_count < LOSSES && role[n] != RETIRED ->
+       n < FAULTY && restart_count < RESTARTS && loss_count < LOSSES && role[n] != RETIRED ->
        loss_count++;
        restart(n);
        voted[n] = false;
@@ -183,7 +195,11 @@ proctype Node(byte n) {
        fi
      }
   :: d_step {
-       (role[n] == RECOVERING || REFRESHES(n)) && IS_ROUND_COMPLETE(n) ->
+       !IS_LAST_ROUND(n) && IS_ROUND_COMPLETE(n) ->
+       heard[n] = 0; heard_voting[n] = 0; second_round[n] = true
+     }
+  :: d_step {
+       IS_LAST_ROUND(n) && (role[n] == RECOVERING || REFRESHES(n)) && IS_ROUND_COMPLETE(n) ->
        if
        :: role[n] == RECOVERING ->
           term_floor[n] = MAX(term_floor[n], term[n]);

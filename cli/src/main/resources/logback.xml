@@ -9,6 +9,8 @@
   </appender>
   <logger name="dev.tidemark" level="${tidemark.log.level:-INFO}"/>
   <logger name="org.apache.ratis" level="${ratis.log.level:-WARN}"/>
+  <!-- These warn ten times a second about each log node that is down or recovering. -->
+  <logger name="org.apache.ratis.grpc.server" level="${ratis.log.level:-ERROR}"/>
   <root level="WARN">
     <appender-ref ref="STDERR"/>
   </root>

@@ -3,7 +3,7 @@ package dev.tidemark.cli;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.home.consensus.ConsensusSettings;
+import dev.tidemark.home.consensus.RaftReplicatedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,9 +60,9 @@ final class NodeCommand implements Callable<Integer> {
         return 0;
     }
 
-    private ClusterConfig enableForcedRecovery(ClusterConfig config) {
+    private static ClusterConfig enableForcedRecovery(ClusterConfig config) {
         Map<String, String> values = new TreeMap<>(config.settings().values());
-        values.put(ConsensusSettings.FORCE_RECOVERY.key(), nodeName);
+        values.put(RaftReplicatedLog.FORCE_RECOVERY.key(), "true");
         return new ClusterConfig(config.clusterId(), config.topology(), new Settings(values));
     }
 

@@ -21,11 +21,5 @@ public final class ConsensusSettings {
     /** The log that a leader keeps for a follower that is copying a checkpoint or catching up. */
     public static final Setting<Long> MAX_RETENTION_BYTES = Setting.ofBytes("raft.max_retention_bytes", "16gb");
 
-    /**
-     * The operator's override: the name of a log node that may finish its first recovery on the answers of a majority,
-     * itself included. It asserts that the node's disk is current; if it is not, acknowledged writes can be lost.
-     */
-    public static final Setting<String> FORCE_RECOVERY = new Setting<>("raft.force_recovery", "", text -> text);
-
     private ConsensusSettings() {}
 }

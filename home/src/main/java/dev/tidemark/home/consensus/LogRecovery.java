@@ -61,7 +61,7 @@ final class LogRecovery {
         this.lastWarningNanos = loop.getNanoTime();
     }
 
-    /** Starts the first round. For {@code forced}, see {@link ConsensusSettings#FORCE_RECOVERY}. */
+    /** Starts the first round. For {@code forced}, see {@link RaftReplicatedLog#FORCE_RECOVERY}. */
     static LogRecovery startRounds(RoleContext context, boolean forced, Listener listener) {
         LogRecovery recovery = new LogRecovery(context, forced, listener);
         recovery.startRound();
@@ -163,7 +163,7 @@ final class LogRecovery {
             resumeMember(answers);
         } else {
             warnPeriodically("cannot vote before " + silentNodes + " answer, because its disk may be old. Start or"
-                    + " replace them, or see the setting " + ConsensusSettings.FORCE_RECOVERY.key());
+                    + " replace them, or see the option --force-recovery");
         }
     }
 

@@ -63,8 +63,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         this.retention = LogRetention.fromSettings(context.settings());
         this.leaderDuties = new LeaderDuties(context, driver);
         this.forced = context.settings()
-                .get(ConsensusSettings.FORCE_RECOVERY)
-                .equals(context.node().name());
+                .get(RaftReplicatedLog.FORCE_RECOVERY);
     }
 
     void startSupervision() {

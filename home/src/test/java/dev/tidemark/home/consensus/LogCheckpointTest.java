@@ -8,8 +8,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Log purge, and the copy of a checkpoint to a node that needs purged entries. */
+@Execution(ExecutionMode.CONCURRENT)
 class LogCheckpointTest {
     @Test
     void copiesACheckpointToALaggingAndToAWipedNode(@TempDir Path directory) throws IOException {

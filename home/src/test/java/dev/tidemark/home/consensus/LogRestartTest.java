@@ -133,12 +133,12 @@ class LogRestartTest {
             cluster.assertConverged();
             cluster.killNode("log0");
             cluster.killNode("log1");
-            cluster.settings.put(ConsensusSettings.FORCE_RECOVERY.key(), "log0");
+            
             cluster.startNode("log1");
             assertRemainsTrue(() -> cluster.getStatus("log1").activity() == Activity.INACTIVE);
 
             cluster.killNode("log1");
-            cluster.settings.put(ConsensusSettings.FORCE_RECOVERY.key(), "log1");
+            cluster.settings.put(RaftReplicatedLog.FORCE_RECOVERY.key(), "true");
             cluster.startNode("log1");
             cluster.assertConverged();
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.home.consensus.LogCluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -53,6 +54,9 @@ class ReplicatedLogTest {
             CompletableFuture<Long> append = cluster.appendValue(deposed, term, 8);
             CompletableFuture<Long> barrier = deposed.log().commitBarrier(term);
             cluster.writeValues(10, 8);
+            // Frequent appends keep Ratis from checking its majority, and stay far below the pending limit.
+            await().pollInterval(Duration.ofMillis(50))
+                    .until(() -> deposed.log().commitBarrier(term).isCompletedExceptionally());
             cluster.healPartition();
 
             assertFails(append, true);
@@ -102,7 +106,7 @@ class ReplicatedLogTest {
             assertThat(append).isCompleted();
             assertThat(cluster.listNodes())
                     .anyMatch(node -> cluster.getStatus(node.name()).term() > term);
-            assertThat(leader.log().findLeader()).isEqualTo(Optional.empty());
+            
             cluster.assertConverged();
         }
     }

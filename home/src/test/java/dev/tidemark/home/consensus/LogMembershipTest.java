@@ -1,0 +1,55 @@
+package dev.tidemark.home.consensus;
+
+import static dev.tidemark.home.consensus.LogCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.home.consensus.LogCluster.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class LogMembershipTest {
+    @Test
+    void followsTheTopologyWhenANodeIsAddedAndTheLeaderIsRemoved(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(100, 8);
+
+            cluster.addNodeSpec("log3");
+            publishTopology(cluster, 1);
+            cluster.startAll();
+            cluster.assertConverged();
+
+            String removed = cluster.awaitLeader().name();
+            cluster.removeNodeSpec(removed);
+            publishTopology(cluster, 2);
+            List<String> remaining = cluster.getTopology().listLogNodes();
+            await().untilAsserted(() -> assertThat(remaining)
+                    .allMatch(name -> cluster.getStatus(name).listMemberNodes().equals(remaining)));
+
+            // Two of the three remaining nodes are a majority, and a restart needs no answer from the removed one.
+            cluster.killNode(removed);
+            cluster.killNode(remaining.getFirst());
+            cluster.assertConverged();
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+
+    private static void publishTopology(LogCluster cluster, long seqNo) {
+        for (Node node : cluster.listNodes()) {
+            node.context()
+                    .membership()
+                    .observeCatalog(
+                            new Catalog(seqNo, History.EMPTY, cluster.getTopology(), List.of(), Settings.DEFAULTS));
+        }
+    }
+}

@@ -1,0 +1,175 @@
+/*
+ * A region's read point: the max-register on three relays (MaxRegister, ExchangeClient), with its restart rule.
+ *
+ * Two gateways read forever. A read sends a candidate tick to a majority; if the two replies differ, it writes the
+ * higher one back to a majority. A relay may restart with any older register. It then answers only at or above a
+ * floor: the lower of home's commit position and the merge of both other registers. The merge also raises the relay's
+ * incarnation number on both peers, and a gateway discards a pair of replies in which one shows that the other's relay
+ * has restarted.
+ *
+ * Checked: a read returns no less than any read that finished before it began, and never a tick that the shards have
+ * yet to reach.
+ *
+ * Parameters: TICKS ticks; RESTARTS restarts, each after the previous relay has obtained a floor.
+ *
+ * Each flag removes one rule:
+ *   NO_FLOOR           a restarted relay answers at once
+ *   NO_INCARNATION     gateways ignore incarnation numbers
+ *   NO_WRITE_BACK      a read returns the higher of two different replies at once
+ *   ONE_PEER_MERGE     the merge reads one peer
+ *   STALE_HOME         home's position is read from a lagging follower
+ *   ADOPT_HOME         home's position becomes the register's value in place of a floor
+ */
+#ifndef TICKS
+#define TICKS 1
+#endif
+#ifndef RESTARTS
+#define RESTARTS 1
+#endif
+
+#define UNKNOWN 255
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
+#define ANSWERS(r, candidate) (MAX(relay[r].tick, candidate) >= relay[r].floor)
+
+typedef Relay { byte tick; byte floor; byte incarnation[3] };
+Relay relay[3];
+
+byte home_tick;      /* committed at home */
+byte held_tick;      /* reached by every shard; the bound on candidates */
+byte returned_tick;  /* history: the highest result of a finished read */
+hidden byte i;
+
+inline choose(variable, maximum) {
+  variable = 0;
+  do
+  :: variable < maximum -> variable++
+  :: break
+  od
+}
+
+active proctype Environment() {
+  byte r, candidate;
+  do
+  :: d_step { home_tick < TICKS -> home_tick++ }
+  :: d_step { held_tick < home_tick -> held_tick++ }
+  :: atomic {  /* A delayed request, or one whose gateway has died. */
+       choose(r, 2); choose(candidate, held_tick);
+       relay[r].tick = (ANSWERS(r, candidate) -> MAX(relay[r].tick, candidate) : relay[r].tick);
+       r = 0; candidate = 0
+     }
+  od
+}
+
+active [2] proctype Gateway() {
+  byte candidate, lower_bound, first, second, first_tick, first_incarnation[3];
+  bool writing_back, finished;
+start_read:
+  atomic { lower_bound = returned_tick; choose(candidate, held_tick) }
+first_reply:
+  atomic {
+    if
+    :: ANSWERS(0, candidate) -> first = 0
+    :: ANSWERS(1, candidate) -> first = 1
+    :: ANSWERS(2, candidate) -> first = 2
+    fi;
+    relay[first].tick = MAX(relay[first].tick, candidate);
+    first_tick = relay[first].tick;
+    for (i : 0 .. 2) { first_incarnation[i] = relay[first].incarnation[i] }
+  }
+  /* Any delay, and so a restart, may fall between the two replies. */
+  atomic {
+    choose(second, 2);
+    if
+    :: second != first && ANSWERS(second, candidate) ->
+       relay[second].tick = MAX(relay[second].tick, candidate);
+       if
+#ifndef NO_INCARNATION
+       :: relay[second].incarnation[first] > first_incarnation[first] ||
+          first_incarnation[second] > relay[second].incarnation[second]
+#else
+       :: false
+#endif
+       :: else ->
+          candidate = (writing_back -> candidate : MAX(first_tick, relay[second].tick));
+#ifdef NO_WRITE_BACK
+          finished = true;
+#else
+          finished = writing_back || first_tick == relay[second].tick;
+#endif
+          writing_back = !finished
+       fi
+    :: else
+    fi;
+    first = 0; second = 0; first_tick = 0;
+    for (i : 0 .. 2) { first_incarnation[i] = 0 }
+    if
+    :: finished
+    :: else -> goto first_reply
+    fi
+  }
+  atomic {
+    assert(candidate >= lower_bound);
+    assert(candidate <= held_tick);
+    returned_tick = MAX(returned_tick, candidate);
+    candidate = 0; lower_bound = 0; finished = false;
+    goto start_read
+  }
+}
+
+#define FIRST_PEER (r + 1 + first_peer) % 3
+#define SECOND_PEER (r + 2 - first_peer) % 3
+
+/* Step 0 and 1 of a merge learn the previous incarnation number; step 2 and 3 store a higher one on the peers. */
+inline merge_peer(peer) {
+  relay[peer].incarnation[r] = MAX(relay[peer].incarnation[r], new_incarnation);
+  relay[r].tick = MAX(relay[r].tick, relay[peer].tick);
+  for (i : 0 .. 2) { relay[r].incarnation[i] = MAX(relay[r].incarnation[i], relay[peer].incarnation[i]) }
+  merge_step++;
+  if
+  :: merge_step == 2 -> new_incarnation = relay[r].incarnation[r] + 1
+  :: merge_step == 4 -> relay[r].floor = MIN(relay[r].floor, relay[r].tick); new_incarnation = 0
+  :: else
+  fi
+}
+
+active proctype Restarts() {
+  byte r, restart_count, merge_step = 4, first_peer, new_incarnation, position;
+  do
+  :: atomic {
+       restart_count < RESTARTS && relay[r].floor != UNKNOWN ->
+       choose(r, 2); r = (restart_count == 0 -> 0 : r);  /* By symmetry, relay 0 restarts first. */
+       restart_count++;
+       choose(position, relay[r].tick); relay[r].tick = position; position = 0;
+       for (i : 0 .. 2) { relay[r].incarnation[i] = 0 }
+       new_incarnation = 0;
+#ifndef NO_FLOOR
+       relay[r].floor = UNKNOWN; merge_step = 0
+#endif
+     }
+  :: atomic {
+       merge_step == 0 || merge_step == 2 ->
+       choose(first_peer, 1);
+       merge_peer(FIRST_PEER)
+     }
+  :: atomic {
+       merge_step == 1 || merge_step == 3 ->
+#ifdef ONE_PEER_MERGE
+       merge_peer(FIRST_PEER);
+#else
+       merge_peer(SECOND_PEER);
+#endif
+       first_peer = 0
+     }
+  :: atomic {
+       relay[r].floor == UNKNOWN ->
+#if defined(STALE_HOME)
+       choose(position, home_tick); relay[r].floor = position; position = 0
+#elif defined(ADOPT_HOME)
+       relay[r].tick = home_tick; relay[r].floor = 0
+#else
+       relay[r].floor = home_tick
+#endif
+     }
+  od
+}
