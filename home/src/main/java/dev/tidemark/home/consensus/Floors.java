@@ -10,6 +10,12 @@ record Floors(long term, LogPosition log) {
     /** The floors of a new member id, which has promised nothing. */
     static final Floors NONE = new Floors(0, LogPosition.NONE);
 
+    Floors raiseTo(long otherTerm, LogPosition otherLog) {
+        // Ratis does not sync the directory of its term file, so a log can be ahead of the term beside it.
+        long highestTerm = Math.max(term, Math.max(otherTerm, otherLog.term()));
+        return new Floors(highestTerm, otherLog.compareTo(log) > 0 ? otherLog : log);
+    }
+
     /** Applies to this member's votes for others and to its own campaigns. */
     boolean allowsVote(long candidateTerm, LogPosition candidateLog) {
         return candidateTerm > term && allowsPreVote(candidateLog);

@@ -17,7 +17,7 @@ final class LeaderDuties {
 
     private final RoleContext context;
     private final StateMachineDriver driver;
-private final Duration majorityTimeout;
+    private final Duration majorityTimeout;
     private CompletableFuture<?> resignation = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
     private long lastPollNanos;
@@ -25,7 +25,8 @@ private final Duration majorityTimeout;
     LeaderDuties(RoleContext context, StateMachineDriver driver) {
         this.context = context;
         this.driver = driver;
-this.majorityTimeout = context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(3);
+        this.majorityTimeout =
+                context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(3);
         this.lastPollNanos = context.loop().getNanoTime();
     }
 

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * looks like a current one, so the node has two safe choices:
  *
  * <ul>
- *   <li>Keep its member id, after hearing from <em>every</em> member. Each vote and acknowledgement that it may have
+ *   <li>Keep its member id, after hearing from <em>every</em> member twice. Each vote and acknowledgement that it may have
  *       forgotten was given to one of them, so their terms and logs bound its promises. A majority does not: the
  *       candidate that holds a forgotten vote may be outside it.
  *   <li>Take a new id, which a working leader then swaps in. The old id has crashed for good, as Raft permits.
@@ -49,6 +49,7 @@ final class LogRecovery {
     private final boolean forced;
     private final Listener listener;
     private final Set<String> reportedNodes = new TreeSet<>();
+    private @Nullable Floors firstRoundFloors;
     private @Nullable Floors floors;
     private long lastWarningNanos;
     private boolean stopped;
@@ -151,39 +152,43 @@ final class LogRecovery {
         List<String> memberNodes = best.listMemberNodes();
         reportedNodes.addAll(memberNodes);
         List<String> silentNodes = round.listSilentNodes(memberNodes);
-        int toleratedSilentCount = forced ? (memberNodes.size() - 1) / 2 : 0;
+
         if (!memberNodes.isEmpty() && silentNodes.isEmpty()) {
-            resumeMember(answers);
+            acceptCompleteRound(answers);
         } else if (floors != null) {
             LOG.debug("keeps the floors {}: {} did not answer", floors, silentNodes);
         } else if (leader.isPresent()) {
             joinLeader(leader.get(), true);
-        } else if (!memberNodes.isEmpty() && silentNodes.size() <= toleratedSilentCount) {
+        } else if (forced && 2 * silentNodes.size() < memberNodes.size()) {
             LOG.warn("recovery is forced without an answer from {}; the local disk is assumed current", silentNodes);
-            resumeMember(answers);
+            acceptCompleteRound(answers);
         } else {
             warnPeriodically("cannot vote before " + silentNodes + " answer, because its disk may be old. Start or"
                     + " replace them, or see the option --force-recovery");
         }
     }
 
-    private void resumeMember(List<MemberStatus> answers) {
-        LogPosition bestLog = answers.stream()
-                .map(MemberStatus::lastPosition)
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
-        if (floors == null) {
-            long highestTerm =
-                    answers.stream().mapToLong(MemberStatus::term).max().orElseThrow();
-            floors = new Floors(Math.max(highestTerm, bestLog.term()), bestLog);
-        } else if (bestLog.compareTo(floors.log()) < 0) {
-            // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any
-            // complete round bounds the forgotten acknowledgements.
-            floors = new Floors(floors.term(), bestLog);
-        } else {
+    private void acceptCompleteRound(List<MemberStatus> answers) {
+        Floors heard = firstRoundFloors == null ? Floors.NONE : firstRoundFloors;
+        for (MemberStatus answer : answers) {
+            heard = heard.raiseTo(answer.term(), answer.lastPosition());
+        }
+        // In one round, a node can answer before it receives an entry or a vote, and the other holder after it has
+        // lost its disk. The next round hears the first node again.
+        if (firstRoundFloors == null) {
+            firstRoundFloors = heard;
             return;
         }
-        listener.resumeMember(floors);
+        firstRoundFloors = null;
+        if (floors == null) {
+            floors = heard;
+            listener.resumeMember(floors);
+        } else if (heard.log().compareTo(floors.log()) < 0) {
+            // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any two
+            // complete rounds bound the forgotten acknowledgements.
+            floors = new Floors(floors.term(), heard.log());
+            listener.resumeMember(floors);
+        }
     }
 
     private void foundGroup(Group group) {

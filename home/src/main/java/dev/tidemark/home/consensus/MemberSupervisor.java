@@ -62,8 +62,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         this.downloadLoop = downloadLoop;
         this.retention = LogRetention.fromSettings(context.settings());
         this.leaderDuties = new LeaderDuties(context, driver);
-        this.forced = context.settings()
-                .get(RaftReplicatedLog.FORCE_RECOVERY);
+        this.forced = context.settings().get(RaftReplicatedLog.FORCE_RECOVERY);
     }
 
     void startSupervision() {

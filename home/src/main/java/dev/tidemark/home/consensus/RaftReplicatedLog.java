@@ -97,7 +97,9 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                     return append.result();
                 }
             }
-            if (led.hasEnded()) { driver.endLeadership(led); }
+            if (led.hasEnded()) {
+                driver.endLeadership(led);
+            }
         }
         return CompletableFuture.failedFuture(
                 new LeadershipLostException("this node does not lead term " + term, false));

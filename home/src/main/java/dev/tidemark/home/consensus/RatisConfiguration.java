@@ -46,7 +46,7 @@ final class RatisConfiguration {
         RaftConfigKeys.Rpc.setType(properties, new GuardedRpcType());
         GrpcConfigKeys.Server.setHost(properties, host);
         GrpcConfigKeys.Server.setPort(properties, port);
-        
+
         GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf(4 * MEBIBYTE));
         // Checkpoints travel on the bulk lane, so Ratis only notifies the follower.
         Log.Appender.setInstallSnapshotEnabled(properties, false);

@@ -102,6 +102,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                         groupId, initialMembers.stream().map(this::createPeer).toList()))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(stateMachine)
+                .setThreadGroup(new RatisThreadGroup(peerId.toString(), this::onFailure))
                 .setProperties(RatisConfiguration.createProperties(
                         context.node(), context.settings(), storage.getRatisDirectory()))
                 .setParameters(
@@ -198,7 +199,11 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .build();
         // The division appends on this thread; the server would hand each request to a pool and wait for it.
         var _ = submitRequest(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request))
-                .thenAccept(succeeded -> { if (!succeeded) { driver.endLeadership(append.owner()); } });
+                .thenAccept(succeeded -> {
+                    if (!succeeded) {
+                        driver.endLeadership(append.owner());
+                    }
+                });
     }
 
     CompletableFuture<Boolean> changeMembers(List<MemberId> members) {
@@ -214,8 +219,10 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     /** Transfers leadership to the most current follower, or steps down if no follower is responsive. */
     CompletableFuture<Boolean> resignLeadership() {
         List<String> logNodes = context.getTopology().listLogNodes();
-RaftPeerId successor = listActiveFollowers(TRANSFER_TIMEOUT)
-                .filter(follower -> division.getRaftConf().getPeer(follower.getId()) != null && logNodes.contains(MemberId.parseId(follower.getId().toString()).node()))
+        RaftPeerId successor = listActiveFollowers(TRANSFER_TIMEOUT)
+                .filter(follower -> division.getRaftConf().getPeer(follower.getId()) != null
+                        && logNodes.contains(
+                                MemberId.parseId(follower.getId().toString()).node()))
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex))
                 .map(FollowerInfo::getId)
                 .orElse(null);

@@ -6,7 +6,7 @@ import java.nio.file.Path;
  * The state that a {@link ReplicatedLog} replicates.
  *
  * <p>The log serializes all calls, with a happens-before edge between them, except for the three methods marked
- * concurrent. An exception from {@link #applyEntry} or a leadership callback goes to the thread's uncaught exception
+ * concurrent. An exception from {@link #applyEntry} or a leadership callback goes to the default uncaught exception
  * handler, and no further entry is applied.
  */
 public interface ReplicatedStateMachine {

@@ -64,7 +64,9 @@ final class StateMachineDriver {
         }
         deliverLeadershipLoss();
         // A restarted server replays from the durable position, which may be behind the applied one.
-        if (suspended || position.index() <= appliedPosition.index() || !invokeCallback(() -> stateMachine.applyEntry(position, payload))) {
+        if (suspended
+                || position.index() <= appliedPosition.index()
+                || !invokeCallback(() -> stateMachine.applyEntry(position, payload))) {
             return;
         }
         appliedPosition = position;
@@ -150,7 +152,8 @@ final class StateMachineDriver {
     }
 
     /** Ratis would swallow an exception and close the server, while a bug must stop the process. */
-    private boolean invokeCallback(Runnable call) { if (closed) {
+    private boolean invokeCallback(Runnable call) {
+        if (closed) {
             return false;
         }
         try {
@@ -158,7 +161,9 @@ final class StateMachineDriver {
             return true;
         } catch (RuntimeException | Error e) {
             suspendState();
-            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
+            callbackExecutor.execute(() -> {
+                throw e;
+            });
             return false;
         }
     }

@@ -35,7 +35,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.awaitility.Awaitility;
@@ -77,7 +76,9 @@ final class LogCluster implements AutoCloseable {
     }
 
     void addNodeSpec(String name) throws IOException {
-        RaftPortProxy proxy = new RaftPortProxy(sender -> !isReachable(sender, name), sender -> proxies.containsKey(sender) && getProxy(sender).isRefusing());
+        RaftPortProxy proxy = new RaftPortProxy(
+                sender -> !isReachable(sender, name),
+                sender -> proxies.containsKey(sender) && getProxy(sender).isRefusing());
         proxies.put(name, proxy);
         specs.add(createSpec(name, proxy.getPort()));
     }
@@ -269,7 +270,7 @@ final class LogCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         killAll();
-roleLoop.close();
+        roleLoop.close();
         IOUtils.close(proxies.values());
         assertThat(stateMachines).flatMap(state -> state.violations).isEmpty();
     }

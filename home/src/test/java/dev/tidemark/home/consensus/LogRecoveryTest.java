@@ -55,6 +55,17 @@ class LogRecoveryTest {
     }
 
     @Property(tries = 20, seed = SEED)
+    void hearsEveryMemberTwice(@ForAll long seed) {
+        Scenario scenario = new Scenario(seed, 3);
+        scenario.reportMember(0, Activity.INACTIVE, 1, new LogPosition(1, 5));
+        scenario.reportMember(1, Activity.INACTIVE, 1, new LogPosition(1, 5));
+        scenario.reportMember(2, Activity.FOLLOWING, 1, new LogPosition(1, 5));
+        scenario.afterAnswerOfNode2 = () -> scenario.reportMember(2, Activity.FOLLOWING, 2, new LogPosition(2, 6));
+
+        assertThat(scenario.startRecovery(0, false)).containsExactly(new Floors(2, new LogPosition(2, 6)));
+    }
+
+    @Property(tries = 20, seed = SEED)
     void takesANewIdWhenOnlyAMajorityWithTheCurrentLeaderAnswers(@ForAll long seed) {
         Scenario scenario = new Scenario(seed, 5);
         scenario.reportMember(0, Activity.INACTIVE, 3, new LogPosition(2, 5));
@@ -116,6 +127,7 @@ class LogRecoveryTest {
         private final Map<Integer, MemberStatus> statuses = new HashMap<>();
         private final List<Object> decisions = new ArrayList<>();
         private Group group;
+        private Runnable afterAnswerOfNode2 = () -> {};
 
         Scenario(long seed, int nodeCount) {
             List<NodeSpec> nodes = IntStream.range(0, nodeCount)
@@ -169,11 +181,13 @@ class LogRecoveryTest {
             if (statuses.put(node, status) == null) {
                 RoleContext context = network.startRole("log" + node, Role.LOG, Settings.DEFAULTS);
                 contexts.put(node, context);
-                context.endpoint()
-                        .onRequest(
-                                MemberStatusRequest.class,
-                                context.loop(),
-                                (_, _) -> CompletableFuture.completedFuture(statuses.get(node)));
+                context.endpoint().onRequest(MemberStatusRequest.class, context.loop(), (_, _) -> {
+                    MemberStatus answer = statuses.get(node);
+                    if (node == 2) {
+                        afterAnswerOfNode2.run();
+                    }
+                    return CompletableFuture.completedFuture(answer);
+                });
             }
         }
     }

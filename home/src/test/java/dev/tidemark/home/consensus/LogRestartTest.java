@@ -133,7 +133,7 @@ class LogRestartTest {
             cluster.assertConverged();
             cluster.killNode("log0");
             cluster.killNode("log1");
-            
+
             cluster.startNode("log1");
             assertRemainsTrue(() -> cluster.getStatus("log1").activity() == Activity.INACTIVE);
 

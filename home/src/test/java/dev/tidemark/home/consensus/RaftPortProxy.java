@@ -18,10 +18,12 @@ final class RaftPortProxy implements Closeable {
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Predicate<String> isBlocked;
-private final Predicate<String> isDead;
+    private final Predicate<String> isDead;
     private volatile int targetPort;
 
-    RaftPortProxy(Predicate<String> isBlocked, Predicate<String> isDead) throws IOException { this.isBlocked = isBlocked; this.isDead = isDead;
+    RaftPortProxy(Predicate<String> isBlocked, Predicate<String> isDead) throws IOException {
+        this.isBlocked = isBlocked;
+        this.isDead = isDead;
         Thread.ofPlatform().daemon().start(this::acceptConnections);
     }
 
@@ -30,9 +32,13 @@ private final Predicate<String> isDead;
     }
 
     /** Sets the node's port, or 0 to refuse connections. */
-    void setTargetPort(int port) { targetPort = port; }
+    void setTargetPort(int port) {
+        targetPort = port;
+    }
 
-boolean isRefusing() { return targetPort == 0; }
+    boolean isRefusing() {
+        return targetPort == 0;
+    }
 
     @Override
     public void close() throws IOException {

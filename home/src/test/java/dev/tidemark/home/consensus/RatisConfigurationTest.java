@@ -20,7 +20,7 @@ class RatisConfigurationTest {
     private final RaftProperties properties = RatisConfiguration.createProperties(
             new NodeSpec("log0", "home", List.of(Role.LOG), "127.0.0.1", 9300, 9400, 0, Map.of()),
             Settings.DEFAULTS,
-            Path.of("data"));
+            Path.of("data").toAbsolutePath());
 
     @Test
     void usesOnlyTheNodesAddressAndDirectory() {

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -106,7 +105,7 @@ class ReplicatedLogTest {
             assertThat(append).isCompleted();
             assertThat(cluster.listNodes())
                     .anyMatch(node -> cluster.getStatus(node.name()).term() > term);
-            
+
             cluster.assertConverged();
         }
     }
