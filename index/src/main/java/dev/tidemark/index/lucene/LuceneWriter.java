@@ -69,7 +69,7 @@ final class LuceneWriter implements ShardWriter {
         this.path = path;
         this.unindexedDocumentError = unindexedDocumentError;
         metrics = node.getMetrics();
-        directory = node.openDirectory(path);
+        directory = new ScratchDirectory(node.openDirectory(path));
         config = WriterConfigs.createConfig(schema, failure -> {
             if (!destroyed.get()) {
                 onFailure.accept(failure);

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each way of restoring a replica uses the cheapest source, and keeps the read point available. */
 class RecoveryTest {
@@ -130,6 +132,25 @@ class RecoveryTest {
         region.relay.connected = true;
         region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
         assertThat(region.homeRequests).isNotEmpty().map(BackfillRequest::range).allMatch(range -> range.start() > 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Generation.Source.class)
+    void gapDuringABackfillScansTheCopiedRangesAgainFromHome(Generation.Source source) throws IOException {
+        region.crashNode("b");
+        region.home.beginRebuild(source, PLACEMENT, "text");
+        region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 60);
+        region.relay.connected = false;
+        Path disk = region.crashNode("a");
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.relay.reconnectPastRetention();
+        region.startNode("a", disk);
+        region.awaitCondition("rescan", () -> getTargetStatus("a").documentsDone() > 150);
+        region.relay.connected = false;
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.relay.reconnectPastRetention();
+        region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+        assertThat(region.homeRequests).anyMatch(request -> request.sinceSeqNo() > 0);
     }
 
     @Test
