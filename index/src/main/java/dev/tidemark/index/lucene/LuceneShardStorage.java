@@ -221,7 +221,7 @@ final class LuceneShardStorage implements ShardStorage {
         writers.forEach(LuceneWriter::destroy);
     }
 
-    /** Returns nothing for an incomplete or corrupt commit. Any other I/O error may be transient, and is thrown. */
+    /** Returns nothing for an incomplete, corrupt or unreadable commit. Other errors may be transient. */
     private Optional<Commit> loadCommit(long id) throws IOException {
         try {
             Optional<ShardState> state = getStateFile(id).readValue();
@@ -236,6 +236,7 @@ final class LuceneShardStorage implements ShardStorage {
                 | FileNotFoundException
                 | NoSuchFileException
                 | IllegalArgumentException
+                | InternalError
                 | StateFile.CorruptFileException e) {
             LOG.error("Shard {} discards the corrupt commit {}: {}", shard, getCommitPath(id), e.toString());
             return Optional.empty();

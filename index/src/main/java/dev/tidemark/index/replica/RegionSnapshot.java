@@ -66,15 +66,18 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
         return findPointGeneration(shard).isPresent();
     }
 
-    /** Returns whether a replica that has moved elsewhere must keep serving, because a new holder lacks the point. */
-    boolean awaitsNewHolders(ShardId shard) {
+    /**
+     * Returns whether a replica that has moved elsewhere must keep serving, because a new holder lacks the point. The
+     * reports are older than the view's point, so they are compared with {@code recentPointSeqNo}.
+     */
+    boolean awaitsNewHolders(ShardId shard, long recentPointSeqNo) {
         Map<String, ReplicaStatus> peers = findPeers(shard);
         return listPlacedNodes(shard).stream()
                 .map(peers::get)
                 .anyMatch(peer -> peer == null
                         || peer.state() != ReplicaStatus.State.FOLLOWING
                         || peer.heldTicks().isEmpty()
-                        || peer.getNewestHeldSeqNo() < getPointSeqNo());
+                        || peer.getNewestHeldSeqNo() < recentPointSeqNo);
     }
 
     /** Returns whether {@code shard} was created after the latest catalog, as it can be while the relays catch up. */

@@ -153,7 +153,7 @@ public final class ReplicaManager {
         for (Map.Entry<ShardId, Slot> entry : List.copyOf(slots.entrySet())) {
             ShardId shard = entry.getKey();
             Slot slot = entry.getValue();
-            if (placedShards.contains(shard) || current.awaitsNewHolders(shard)) {
+            if (placedShards.contains(shard) || current.awaitsNewHolders(shard, pointHistory.getRecentSeqNo())) {
                 slot.neededNanos = now;
                 maybeOpenReplica(shard, slot, current.findGeneration(shard).orElseThrow());
             } else if (now - slot.neededNanos > DELETION_DELAY.toNanos() && !current.isAheadOfCatalog(shard)) {

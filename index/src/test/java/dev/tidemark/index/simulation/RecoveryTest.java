@@ -200,6 +200,16 @@ class RecoveryTest {
     }
 
     @Test
+    void movedReplicaServesUntilItsNewHolderIsCurrentAndIsThenDeleted() {
+        region.home.moveReplicas(List.of(List.of("b", "c")));
+        region.awaitCondition("deletion under load", () -> {
+            assertThat(region.relay.countHolders(SHARD, region.relay.point)).isPositive();
+            return region.relay.statusesByNode.get("a").isEmpty();
+        });
+        assertThat(region.relay.statusesByNode.get("c").get(SHARD).heldTicks()).isNotEmpty();
+    }
+
+    @Test
     void replayFloorOfAnIdleShardAdvances() {
         region.writing = false;
         region.simulation.runFor(Duration.ofSeconds(2));

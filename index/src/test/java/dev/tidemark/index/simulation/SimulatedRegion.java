@@ -31,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -229,7 +230,15 @@ final class SimulatedRegion implements AutoCloseable {
     }
 
     private RegionLink startLink(String node, EventLoop loop, Consumer<RegionLink.View> listener) {
-        loop.schedulePeriodically(Duration.ofMillis(80), () -> listener.accept(relay.createView()));
+        ArrayDeque<RegionLink.View> views = new ArrayDeque<>();
+        loop.schedulePeriodically(Duration.ofMillis(80), () -> {
+            // The replicas' reports reach a node later than the point does.
+            RegionLink.View view = relay.createView();
+            views.add(view);
+            RegionLink.View older = views.size() > 3 ? views.remove() : views.element();
+            listener.accept(new RegionLink.View(
+                    view.point(), view.pointCatalog(), view.latestCatalog(), view.latestTick(), older.replicas()));
+        });
         Map<ShardId, ReplicaStatus> statuses = relay.statusesByNode.get(node);
         return new RegionLink() {
             @Override
