@@ -12,6 +12,7 @@ import dev.tidemark.home.leader.LeaderService;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.StoreScrubber;
 import dev.tidemark.transport.RoleContext;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -40,6 +41,7 @@ public final class HomeRole implements AutoCloseable {
     private final ExecutorService workers;
     private final HomeChannel channel;
     private final DocumentStore store;
+    private final StoreScrubber scrubber;
     private final LeaderService leaderService;
     private final BackfillService backfillService;
     private final HomeStateMachine stateMachine;
@@ -62,6 +64,7 @@ public final class HomeRole implements AutoCloseable {
                 computeStoreMemory(context.settings()),
                 this::syncChannel,
                 this::rejoinAfterCorruption);
+        scrubber = new StoreScrubber(store, context.settings().get(HomeSettings.SCRUB_INTERVAL));
         CommitTimeline timeline = new CommitTimeline(context.loop().getNanoTime());
         leaderService = new LeaderService(
                 context, sequencerLoop, store, timeline, () -> findLog().flatMap(ReplicatedLog::findLeader));
@@ -121,6 +124,7 @@ public final class HomeRole implements AutoCloseable {
     @Override
     public void close() {
         log.join().close();
+        scrubber.close();
         backfillService.close();
         workers.shutdown();
         sequencerLoop.execute(sequencerLoop::close);

@@ -27,6 +27,9 @@ public final class HomeSettings {
     /** The native memory for the store's memtables and block cache; {@code 0b} selects half of the heap size. */
     public static final Setting<Long> STORE_MEMORY = Setting.ofBytes("store.memory", "0b");
 
+    /** The time between two verifications of all checksums in the store. */
+    public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration("store.scrub_interval", "6h");
+
     /** Overrides every index's {@code number_of_replicas} in the named regions, as in {@code eu:0,ap:2}. */
     public static final Setting<Map<String, Integer>> REPLICAS_BY_REGION =
             new Setting<>("index.replicas_by_region", "", HomeSettings::parseReplicaCounts);

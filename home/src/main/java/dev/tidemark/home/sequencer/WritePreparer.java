@@ -72,7 +72,7 @@ final class WritePreparer {
         for (int index = 0; index < items.size() && loadedBytes < MAX_LOADED_BYTES; index++) {
             WriteOperation operation = items.get(index).getOperation();
             try {
-                ParsedWrite write = new ParsedWrite(operation, schema);
+                ParsedWrite write = ParsedWrite.parseWrite(operation, schema);
                 DocumentState recent = recentWrites.findState(write.getKey());
                 DocumentState base = recent != null ? recent : store.readDocument(write.getKey(), write.needsSource());
                 loadedBytes += write.needsSource() ? base.getSourceLength() : 0;

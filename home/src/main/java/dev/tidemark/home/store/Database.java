@@ -19,11 +19,13 @@ import java.util.Optional;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -163,6 +165,27 @@ final class Database implements AutoCloseable {
         } finally {
             db.releaseSnapshot(snapshot);
         }
+    }
+
+    List<String> listTableFiles() {
+        return db.getLiveFilesMetaData().stream()
+                .map(file -> Path.of(file.fileName()).getFileName().toString())
+                .toList();
+    }
+
+    /** Verifies the file's checksums and returns its size, or returns 0 if a compaction has removed it. */
+    long verifyTableFile(String fileName) throws RocksDBException {
+        Path path = directory.resolve(fileName);
+        try (Options readerOptions = new Options();
+                SstFileReader reader = new SstFileReader(readerOptions)) {
+            reader.open(path.toString());
+            reader.verifyChecksum();
+        } catch (RocksDBException e) {
+            if (listTableFiles().contains(fileName)) {
+                throw new RocksDBException(fileName + ": " + e.getMessage(), e.getStatus());
+            }
+        }
+        return path.toFile().length();
     }
 
     void startFlush() throws RocksDBException {

@@ -5,8 +5,14 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
 /** Identifies a document. Encoded keys sort by index id, hash of the id, and id, so every shard is one key range. */
-public record DocumentKey(long indexId, String id) {
+public record DocumentKey(long indexId, String id) implements Comparable<DocumentKey> {
     private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
+
+    /** Not the order of the encoded keys. It keeps hash map lookups logarithmic when clients send colliding ids. */
+    @Override
+    public int compareTo(DocumentKey other) {
+        return indexId != other.indexId ? Long.compare(indexId, other.indexId) : id.compareTo(other.id);
+    }
 
     byte[] encodeKey() {
         byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);

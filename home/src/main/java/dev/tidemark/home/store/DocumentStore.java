@@ -112,6 +112,14 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         });
     }
 
+    List<String> listTableFiles() {
+        return useDatabase(Database::listTableFiles);
+    }
+
+    long verifyTableFile(String fileName) {
+        return useDatabase(database -> database.verifyTableFile(fileName));
+    }
+
     public void startFlush() {
         useDatabase(database -> {
             database.startFlush();

@@ -11,9 +11,13 @@ import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentState.Kind;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 
 /** A write that has passed every check that needs no document state, and the rules that resolve it. Immutable. */
 public final class ParsedWrite {
+    private static final Logger LOG = LoggerFactory.getLogger(ParsedWrite.class);
     private static final long PRIMARY_TERM = 1;
 
     private final WriteOperation operation;
@@ -22,8 +26,7 @@ public final class ParsedWrite {
     private final WriteCondition condition;
     private final @Nullable UpdateBody update;
 
-    /** Parses and checks {@code operation}, or throws a 4xx {@link ApiException}. */
-    public ParsedWrite(WriteOperation operation, WriteSchema schema) {
+    private ParsedWrite(WriteOperation operation, WriteSchema schema) {
         this.operation = operation;
         WriteParameters.checkId(operation.id(), schema.getMaxIdBytes());
         update = operation.type() == WriteOperation.Type.UPDATE ? UpdateBody.parseBody(operation.body()) : null;
@@ -33,6 +36,15 @@ public final class ParsedWrite {
         key = new DocumentKey(index.getIndexId(), operation.id());
         if (operation.type() == WriteOperation.Type.INDEX || operation.type() == WriteOperation.Type.CREATE) {
             index.validateSource(operation.id(), operation.body());
+        }
+    }
+
+    /** Parses and checks {@code operation}, or throws a 4xx {@link ApiException}. */
+    public static ParsedWrite parseWrite(WriteOperation operation, WriteSchema schema) {
+        try {
+            return new ParsedWrite(operation, schema);
+        } catch (RuntimeException e) {
+            throw convertFailure(operation, e);
         }
     }
 
@@ -57,9 +69,23 @@ public final class ParsedWrite {
                 return resolveUpdate(update, current);
             }
             return resolvePut(current);
-        } catch (ApiException e) {
-            return Resolution.ofFailure(e);
+        } catch (RuntimeException e) {
+            return Resolution.ofFailure(convertFailure(operation, e));
         }
+    }
+
+    /** Parsing changes no state, and a document that halted the leader would halt each next one on its retry. */
+    private static ApiException convertFailure(WriteOperation operation, RuntimeException failure) {
+        if (failure instanceof ApiException apiFailure) {
+            return apiFailure;
+        }
+        if (!(failure instanceof JacksonException)) {
+            LOG.warn("unexpected failure on a write to index [{}]", operation.indexName(), failure);
+        }
+        return new ApiException(
+                400,
+                "mapper_parsing_exception",
+                "failed to parse document [" + operation.id() + "]: " + failure.getMessage());
     }
 
     private Resolution resolvePut(DocumentState current) {

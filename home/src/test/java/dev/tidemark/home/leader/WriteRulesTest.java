@@ -15,6 +15,7 @@ import dev.tidemark.home.api.WriteCondition.VersionType;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -188,6 +189,19 @@ class WriteRulesTest {
         });
         WriteOperation unknownIndex = new WriteOperation(valid.type(), "other", "a", valid.body(), null);
         assertThat(home.write(unknownIndex).getFirst().error().type()).isEqualTo("index_not_found_exception");
+    }
+
+    @Test
+    void rejectsUpdateThatIsNotUtf8() {
+        SimulatedHome home = new SimulatedHome(1, Map.of());
+        home.createIndex(INDEX_NAME, "");
+        byte[] body = "{\"doc\":{\"text\":\"\u00ed\u00a0\u0080\"}}".getBytes(StandardCharsets.ISO_8859_1);
+
+        assertThat(home.write(
+                        createIndexWrite("a", "{'text':'x'}"),
+                        new WriteOperation(WriteOperation.Type.UPDATE, INDEX_NAME, "a", body, null)))
+                .extracting(WriteResult::getHttpStatus)
+                .containsExactly(201, 400);
     }
 
     @Test

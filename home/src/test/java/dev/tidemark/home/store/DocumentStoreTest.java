@@ -20,6 +20,7 @@ import dev.tidemark.home.consensus.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -125,9 +126,7 @@ class DocumentStoreTest {
         store.createCheckpoint(directory.resolve("checkpoint"));
         AppliedState checkpointed = store.getState();
         store.close();
-        Path largestFile = listFiles("\\d+\\.(sst|blob)").stream()
-                .max(Comparator.comparingLong(file -> file.toFile().length()))
-                .orElseThrow();
+        Path largestFile = findLargestTableFile();
         flipByte(largestFile);
         store = openStore("store");
 
@@ -143,6 +142,24 @@ class DocumentStoreTest {
         assertThat(store.getState()).isEqualTo(checkpointed);
         assertThat(store.getDurablePosition()).isEqualTo(checkpointed.position());
         assertScanMatches(store, 0);
+    }
+
+    @Test
+    void scrubberFindsCorruptionThatNothingReads() throws IOException {
+        writeDocuments(2_000);
+        store.close();
+        Path largestFile = findLargestTableFile();
+        flipByte(largestFile);
+        store = openStore("store");
+        assertThat(corruptions).isEmpty();
+
+        try (StoreScrubber _ = new StoreScrubber(store, Duration.ofHours(1))) {
+            await().until(() -> !corruptions.isEmpty());
+        }
+        assertThat(corruptions)
+                .singleElement()
+                .asString()
+                .contains(largestFile.getFileName().toString());
     }
 
     @Test
@@ -223,6 +240,12 @@ class DocumentStoreTest {
     private static String describeRecord(DocumentRecord record) {
         String source = record instanceof DocumentRecord.Put put ? new String(put.source(), UTF_8) : "deleted";
         return record.id() + " " + record.seqNo() + " " + record.version() + " " + source;
+    }
+
+    private Path findLargestTableFile() throws IOException {
+        return listFiles("\\d+\\.sst").stream()
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
     }
 
     private List<Path> listFiles(String namePattern) throws IOException {
