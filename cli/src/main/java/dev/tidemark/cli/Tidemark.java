@@ -32,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             LoadCommand.class,
             StatusCommand.class,
             RebuildCommand.class,
+            VerifyCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class,
         })

@@ -1,18 +1,22 @@
 package dev.tidemark.gateway;
 
+import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
+import dev.tidemark.core.config.Setting;
 import dev.tidemark.gateway.admin.ClusterRoutes;
 import dev.tidemark.gateway.admin.HealthRoutes;
 import dev.tidemark.gateway.admin.HomeCalls;
 import dev.tidemark.gateway.admin.IndexRoutes;
 import dev.tidemark.gateway.admin.RebuildRoutes;
+import dev.tidemark.gateway.admin.SettingsRoutes;
 import dev.tidemark.gateway.http.HttpServer;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.read.RegionReadExecutor;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.gateway.verify.VerifyRoutes;
 import dev.tidemark.gateway.write.WriteRoutes;
 import dev.tidemark.transport.RoleContext;
 import java.net.InetSocketAddress;
@@ -24,9 +28,13 @@ import java.util.concurrent.Executors;
 
 /** The HTTP API of one node. It keeps no state on disk. */
 public final class GatewayRole implements AutoCloseable {
+    private static final List<Setting<?>> RUNTIME_SETTINGS =
+            List.of(ChannelSettings.BACKFILL_MAX_RATE, ChannelSettings.BACKFILL_ADAPTIVE);
+
     private final ExecutorService workers = Executors.newFixedThreadPool(
             Math.max(2, Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
+    private final VerifyRoutes verification;
     private final HttpServer server;
 
     GatewayRole(RoleContext context, HomeClient home, RegionReader reader) {
@@ -40,6 +48,9 @@ public final class GatewayRole implements AutoCloseable {
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());
         routes.addAll(new ClusterRoutes(context, home, reader, workers).listRoutes());
+        routes.addAll(new SettingsRoutes(homeCalls, RUNTIME_SETTINGS).listRoutes());
+        verification = new VerifyRoutes(context, home);
+        routes.addAll(verification.listRoutes());
         InetSocketAddress address = new InetSocketAddress(
                 context.node().resolveBindHost(context.settings()),
                 context.node().httpPort());
@@ -58,6 +69,7 @@ public final class GatewayRole implements AutoCloseable {
     @Override
     public void close() {
         server.close();
+        verification.close();
         workers.shutdown();
     }
 }

@@ -13,6 +13,7 @@ import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.StoreScrubber;
+import dev.tidemark.home.verify.HomeVerifyService;
 import dev.tidemark.transport.RoleContext;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -44,6 +45,7 @@ public final class HomeRole implements AutoCloseable {
     private final StoreScrubber scrubber;
     private final LeaderService leaderService;
     private final BackfillService backfillService;
+    private final HomeVerifyService verifyService;
     private final HomeStateMachine stateMachine;
 
     private HomeRole(RoleContext context, Path directory) {
@@ -69,6 +71,7 @@ public final class HomeRole implements AutoCloseable {
         leaderService = new LeaderService(
                 context, sequencerLoop, store, timeline, () -> findLog().flatMap(ReplicatedLog::findLeader));
         backfillService = new BackfillService(context, store);
+        verifyService = new HomeVerifyService(context.endpoint(), store);
         stateMachine = new HomeStateMachine(context, store, channel, timeline, new TermForwarder());
         context.endpoint().onRequest(ReadinessProbe.class, context.loop(), (_, _) -> {
             boolean recovered = !store.isCorrupt()
@@ -126,6 +129,7 @@ public final class HomeRole implements AutoCloseable {
         log.join().close();
         scrubber.close();
         backfillService.close();
+        verifyService.close();
         workers.shutdown();
         sequencerLoop.execute(sequencerLoop::close);
         stateMachine.close();

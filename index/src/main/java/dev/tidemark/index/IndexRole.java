@@ -5,13 +5,14 @@ import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.runtime.ThreadPriority;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.index.runtime.ThreadPriority;
+import dev.tidemark.index.verify.ReplicaVerifyService;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -35,6 +36,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
 
     private final List<ExecutorService> pools = new ArrayList<>();
     private final ReplicaManager replicas;
+    private final ReplicaVerifyService verifyService;
 
     private IndexRole(RoleContext context, Path directory) throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
@@ -53,6 +55,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 metrics);
         replicas = new ReplicaManager(
                 services, storage.listShards(), listener -> RelayRegionLink.start(context, listener));
+        verifyService = new ReplicaVerifyService(context, replicas, executors.disk());
         Gauge.builder("tidemark.index.replicas", replicas, ReplicaManager::getReplicaCount)
                 .register(context.metrics());
     }
@@ -81,6 +84,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     /** Waits briefly for running tasks. Nothing needs flushing: a restart replays from the last commit. */
     @Override
     public void close() {
+        verifyService.close();
         replicas.closeReplicas()
                 .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();

@@ -43,6 +43,10 @@ public final class ReplicaManager {
         /** Incomplete while a replica closes or the files are being deleted. */
         CompletableFuture<Void> released = CompletableFuture.completedFuture(null);
 
+        /** Set while the files are to be deleted although the shard is needed; completes once they are gone. */
+        @Nullable
+        CompletableFuture<Void> discarded;
+
         long neededNanos;
         long failedNanos;
         long reopenDelayNanos;
@@ -101,6 +105,28 @@ public final class ReplicaManager {
                 : replica.acquireTick(seqNo).map(held -> new AcquiredTick(replica.getLayout(), held));
     }
 
+    /** Returns a new reference to the newest snapshot of {@code shard}, if it is at or past {@code minimumSeqNo}. */
+    public Optional<HeldTick> acquireNewestTick(ShardId shard, long minimumSeqNo) {
+        return findReplica(shard).flatMap(replica -> replica.acquireNewestTick(minimumSeqNo));
+    }
+
+    /** Deletes the replica's files, after which it is restored as on an empty disk. */
+    public CompletableFuture<Void> discardReplica(ShardId shard) {
+        CompletableFuture<Void> discarded = new CompletableFuture<>();
+        loop.execute(() -> {
+            Slot slot = slots.get(shard);
+            if (slot == null) {
+                discarded.complete(null);
+                return;
+            }
+            LOG.warn("Discarding the replica in {}", services.storage().describeShard(shard));
+            slot.discarded = slot.discarded == null ? new CompletableFuture<>() : slot.discarded;
+            slot.discarded.thenAccept(discarded::complete);
+            updateReplicas();
+        });
+        return discarded;
+    }
+
     /** Closes the replica, verifies its commits and restores it. */
     public void failReplica(ShardId shard, Throwable cause) {
         findReplica(shard).ifPresent(replica -> loop.execute(() -> host.failReplica(replica, cause)));
@@ -153,7 +179,9 @@ public final class ReplicaManager {
         for (Map.Entry<ShardId, Slot> entry : List.copyOf(slots.entrySet())) {
             ShardId shard = entry.getKey();
             Slot slot = entry.getValue();
-            if (placedShards.contains(shard) || current.awaitsNewHolders(shard, pointHistory.getRecentSeqNo())) {
+            if (slot.discarded != null) {
+                deleteShard(shard, slot);
+            } else if (placedShards.contains(shard) || current.awaitsNewHolders(shard, pointHistory.getRecentSeqNo())) {
                 slot.neededNanos = now;
                 maybeOpenReplica(shard, slot, current.findGeneration(shard).orElseThrow());
             } else if (now - slot.neededNanos > DELETION_DELAY.toNanos() && !current.isAheadOfCatalog(shard)) {
@@ -186,7 +214,7 @@ public final class ReplicaManager {
         if (!slot.released.isDone()) {
             return;
         }
-        LOG.info("Deleting shard {}, which the region no longer needs on this node", shard);
+        LOG.info("Deleting the files of shard {}", shard);
         CompletableFuture<Void> released = new CompletableFuture<>();
         slot.released = released;
         TaskScope deletionScope = new TaskScope(loop, cause -> {
@@ -197,6 +225,7 @@ public final class ReplicaManager {
         deletionScope.submitAction(
                 services.executors().disk(), () -> services.storage().deleteShard(shard), () -> {
                     slots.remove(shard);
+                    Optional.ofNullable(slot.discarded).ifPresent(discarded -> discarded.complete(null));
                     released.complete(null);
                 });
     }

@@ -1,4 +1,4 @@
-package dev.tidemark.index.runtime;
+package dev.tidemark.core.runtime;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;

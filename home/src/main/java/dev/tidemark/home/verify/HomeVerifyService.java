@@ -1,0 +1,85 @@
+package dev.tidemark.home.verify;
+
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.verify.DigestList;
+import dev.tidemark.core.verify.DocumentDigest;
+import dev.tidemark.core.verify.RangeChecksums;
+import dev.tidemark.core.verify.VerifyExecutor;
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.RangeScan;
+import dev.tidemark.home.verify.HomeVerifyProtocol.StoreChecksumRequest;
+import dev.tidemark.home.verify.HomeVerifyProtocol.StoreChecksums;
+import dev.tidemark.home.verify.HomeVerifyProtocol.StoreListRequest;
+import dev.tidemark.transport.Endpoint;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers verification requests from this node's store, leader or not. Thread-safe. */
+public final class HomeVerifyService implements AutoCloseable {
+    private static final int MAX_SCAN_BYTES = 16 << 20;
+
+    private final DocumentStore store;
+    private final VerifyExecutor executor = new VerifyExecutor();
+
+    public HomeVerifyService(Endpoint endpoint, DocumentStore store) {
+        this.store = store;
+        endpoint.onRequest(
+                StoreChecksumRequest.class,
+                Runnable::run,
+                (_, request) -> executor.submitScan(() -> computeChecksums(request)));
+        endpoint.onRequest(
+                StoreListRequest.class, Runnable::run, (_, request) -> executor.submitScan(() -> listDigests(request)));
+    }
+
+    private StoreChecksums computeChecksums(StoreChecksumRequest request) {
+        RangeScan scan = scanPrefix(request.indexId(), request.range(), request.minimumMark());
+        RangeChecksums checksums = RangeChecksums.createEmpty(scan.range());
+        List<String> changedIds = new ArrayList<>();
+        long documentCount = 0;
+        for (DocumentRecord record : scan.records()) {
+            if (record.seqNo() > request.boundarySeqNo()) {
+                changedIds.add(record.id());
+            } else if (record instanceof DocumentRecord.Put) {
+                checksums.addDocument(DocumentDigest.ofRecord(record));
+                documentCount++;
+            }
+        }
+        return new StoreChecksums(
+                checksums,
+                documentCount,
+                changedIds,
+                scan.state().seqNo(),
+                scan.state().catalog().history());
+    }
+
+    private DigestList listDigests(StoreListRequest request) {
+        List<DocumentDigest> digests = new ArrayList<>();
+        for (HashRange range : request.ranges()) {
+            for (long start = range.start(); start < range.end(); ) {
+                RangeScan scan =
+                        scanPrefix(request.indexId(), new HashRange(start, range.end()), request.minimumMark());
+                scan.records().forEach(record -> digests.add(DocumentDigest.ofRecord(record)));
+                start = scan.range().end();
+            }
+        }
+        return new DigestList(digests);
+    }
+
+    private RangeScan scanPrefix(long indexId, HashRange range, long minimumMark) {
+        RangeScan scan = store.scanRange(
+                        new BackfillRequest(indexId, range, 0, minimumMark, MAX_SCAN_BYTES), minimumMark)
+                .orElseThrow(() -> ApiException.unavailable("this log node has not applied seq_no " + minimumMark));
+        if (scan.state().catalog().findIndex(indexId).isEmpty()) {
+            throw ApiException.indexNotFound("id " + indexId);
+        }
+        return scan;
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+    }
+}
