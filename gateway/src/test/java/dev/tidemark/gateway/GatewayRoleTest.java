@@ -1,0 +1,255 @@
+package dev.tidemark.gateway;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.gateway.RawConnection.Response;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.read.ReadPoint;
+import dev.tidemark.gateway.read.ReadResult;
+import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResponse;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.SimulatedNetwork;
+import dev.tidemark.transport.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+
+/** Tests the endpoints over HTTP, with a scripted home and region. */
+@Timeout(60)
+class GatewayRoleTest implements HomeClient, RegionReader {
+    private static final Topology TOPOLOGY = new Topology(
+            "us", List.of(new NodeSpec("eu-1", "eu", List.of(Role.GATEWAY), "127.0.0.1", 1, 0, 0, Map.of())));
+    private static final Generation GENERATION = new Generation(
+            1, 1, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of("eu", List.of(List.of("a", "b"))));
+    private static final Catalog CATALOG = new Catalog(
+            1,
+            History.EMPTY,
+            TOPOLOGY,
+            List.of(new IndexMetadata(1, "items", List.of(GENERATION), Map.of("eu", 1), null)),
+            Settings.DEFAULTS);
+
+    private record HomeCall(Request<?> request, boolean idempotent, CompletableFuture<Object> response) {
+        List<WriteOperation> getOperations() {
+            return ((WriteRequest) request).operations();
+        }
+
+        /** Saves each operation at the position that its id spells. */
+        void saveOperations() {
+            response.complete(new WriteResponse(getOperations().stream()
+                    .map(operation -> new WriteResult(WriteResult.Outcome.CREATED, 1, Long.parseLong(operation.id()), null))
+                    .toList()));
+        }
+    }
+
+    private final BlockingQueue<HomeCall> homeCalls = new LinkedBlockingQueue<>();
+    private final ThreadEventLoop loop = new ThreadEventLoop("gateway-test");
+    private volatile Tick point = new Tick(5, 1, 1);
+    private volatile long lagMs = 100;
+    private volatile Map<String, List<ReplicaStatus>> replicas = Map.of();
+    private volatile List<String> unavailableNodes = List.of();
+    private RoleContext context;
+    private GatewayRole gateway;
+    private RawConnection connection;
+
+    @BeforeEach
+    void startGateway() throws IOException {
+        RoleContext simulated =
+                new SimulatedNetwork(new Simulation(1), TOPOLOGY).startRole("eu-1", Role.GATEWAY, Settings.DEFAULTS);
+        context = new RoleContext(
+                simulated.node(),
+                simulated.membership(),
+                simulated.settings(),
+                simulated.endpoint(),
+                loop,
+                simulated.random(),
+                new SimpleMeterRegistry());
+        gateway = new GatewayRole(context, this, this);
+        connection = new RawConnection(gateway.getPort());
+    }
+
+    @AfterEach
+    void stopGateway() throws IOException {
+        connection.close();
+        gateway.close();
+        loop.close();
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+        HomeCall call = new HomeCall(request, idempotent, new CompletableFuture<>());
+        homeCalls.add(call);
+        return call.response().thenApply(request.getResponseType()::cast);
+    }
+
+    @Override
+    public void setRouteToHome(List<String> via) {}
+
+    @Override
+    public <T> CompletableFuture<ReadResult<T>> read(
+            FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation) {
+        return CompletableFuture.completedFuture(new ReadResult.Failure<>(
+                new ReadPoint("eu", point, CATALOG, lagMs, false),
+                new ApiException(412, "stale_region_exception", demand.toString())));
+    }
+
+    @Override
+    public Optional<RegionStatus> findRegionStatus() {
+        LinkStatus link = new LinkStatus(null, null, List.of(), 5, 0, 0, 0, false);
+        return Optional.of(
+                new RegionStatus("eu", "eu-1", point, lagMs, Map.of("items", 1), link, replicas, unavailableNodes));
+    }
+
+    private static String formatBulk(int itemCount) {
+        return IntStream.rangeClosed(1, itemCount)
+                .mapToObj("{\"index\":{\"_id\":\"%d\"}}\n{}\n"::formatted)
+                .collect(Collectors.joining());
+    }
+
+    @Test
+    void sendsALargeBulkInOrderAndStopsAtAnUnknownOutcome() throws Exception {
+        connection.sendRequest("POST /items/_bulk", "{\"delete\":{}}\n" + formatBulk(5_000));
+        HomeCall first = homeCalls.take();
+        assertThat(first.idempotent()).isFalse();
+        assertThat(homeCalls).isEmpty();
+        first.saveOperations();
+        homeCalls.take().response().completeExceptionally(new ApiException(500, "defect", "after the commit"));
+
+        JsonNode items = connection.readResponse().parseJson().required("items");
+
+        assertThat(homeCalls).isEmpty();
+        assertThat(items.requiredAt("/0/delete/status").asInt()).isEqualTo(400);
+        for (int id = 1; id <= 5_000; id++) {
+            JsonNode item = items.get(id).required("index");
+            assertThat(item.required("_id").asInt()).isEqualTo(id);
+            assertThat(item.required("status").asInt()).isEqualTo(id <= 2_000 ? 201 : id <= 4_000 ? 503 : 429);
+            assertThat(item.path("_seq_no").asInt(0)).isEqualTo(id <= 2_000 ? id : 0);
+        }
+    }
+
+    @Test
+    void coalescesConcurrentSingleWrites() throws Exception {
+        CompletableFuture<Void> gate = new CompletableFuture<>();
+        loop.execute(gate::join);
+        List<RawConnection> connections = new ArrayList<>();
+        for (int id = 1; id <= 50; id++) {
+            connections.add(new RawConnection(gateway.getPort()));
+            connections.getLast().sendRequest("PUT /items/_doc/" + id, "{}");
+        }
+        await().until(() -> context.metrics().get("tidemark.http.inflight.requests").gauge().value() == 50);
+        gate.complete(null);
+        int callCount = 0;
+        for (int savedCount = 0; savedCount < 50; callCount++) {
+            HomeCall call = homeCalls.take();
+            call.saveOperations();
+            savedCount += call.getOperations().size();
+        }
+        assertThat(callCount).isLessThan(50);
+        for (int id = 1; id <= 50; id++) {
+            try (RawConnection client = connections.get(id - 1)) {
+                assertThat(client.readResponse().parseJson().required("_seq_no").asInt()).isEqualTo(id);
+            }
+        }
+    }
+
+    @Test
+    void aRefreshSucceedsOnlyOnceTheWriteIsSearchable() throws Exception {
+        connection.sendRequest("PUT /items/_doc/9?refresh=wait_for&timeout=200ms", "{}");
+        homeCalls.take().saveOperations();
+        assertThat(connection.readResponse().getText()).contains("504", "saved at seq_no [9]");
+
+        connection.sendRequest("PUT /items/_doc/9?refresh", "{}");
+        homeCalls.take().saveOperations();
+        point = new Tick(10, 2, 1);
+        assertThat(connection.readResponse().getText()).contains("\"forced_refresh\":true");
+    }
+
+    @Test
+    void takesTheStricterDemandAndLabelsARefusal() throws IOException {
+        connection.sendText(RawConnection.formatHead(
+                "GET /items?min_watermark=7&max_lag=9s", 0, "X-Tidemark-Min-Watermark: 8", "X-Tidemark-Max-Lag: 2s"));
+        Response response = connection.readResponse();
+        assertThat(response.getText())
+                .contains(new FreshnessDemand(8, Duration.ofSeconds(2), Duration.ofSeconds(1)).toString());
+        assertThat(response.headers())
+                .containsEntry("X-Tidemark-Watermark", "5")
+                .containsEntry("X-Tidemark-Generation", "1")
+                .containsEntry("X-Tidemark-Lag-Ms", "100")
+                .containsEntry("X-Tidemark-Stale", "false");
+    }
+
+    @Test
+    void healthIsGreenOnlyWithEveryNodeUpAndEveryReplicaCurrent() throws IOException {
+        assertThat(fetchHealth()).isEqualTo("red");
+        replicas = Map.of("a", reportReplica(5), "b", reportReplica(4));
+        assertThat(fetchHealth()).isEqualTo("yellow");
+        assertThat(connection.execute("GET /_cluster/health?wait_for_status=green&timeout=100ms", "").status())
+                .isEqualTo(408);
+        replicas = Map.of("a", reportReplica(5), "b", reportReplica(5));
+        assertThat(fetchHealth()).isEqualTo("green");
+        unavailableNodes = List.of("c");
+        assertThat(fetchHealth()).isEqualTo("yellow");
+        unavailableNodes = List.of();
+        lagMs = 10_000;
+        assertThat(fetchHealth()).isEqualTo("yellow");
+    }
+
+    private String fetchHealth() throws IOException {
+        return connection.execute("GET /_cluster/health", "").parseJson().required("status").asString();
+    }
+
+    private static List<ReplicaStatus> reportReplica(long seqNo) {
+        List<Tick> ticks = List.of(new Tick(seqNo, 1, 1));
+        return List.of(
+                new ReplicaStatus(new ShardId(1, 1, 0), ReplicaStatus.State.FOLLOWING, ticks, seqNo, 0, 0, 0, 0, null));
+    }
+
+    @Test
+    void reportsItsOwnRegionWhileHomeIsUnreachable() throws Exception {
+        connection.sendRequest("GET /_replication", "");
+        homeCalls.take().response().completeExceptionally(ApiException.unavailable("no leader"));
+        JsonNode status = connection.readResponse().parseJson();
+        assertThat(status.required("leader").isNull()).isTrue();
+        assertThat(status.requiredAt("/regions/eu/state").asString()).isEqualTo("unreachable");
+        assertThat(status.requiredAt("/regions/eu/watermark").asLong()).isEqualTo(5);
+    }
+}
