@@ -35,9 +35,12 @@ class ApiContractIT {
 
     private static RestResponse sendRequest(int expectedStatus, String requestLine, String body) throws IOException {
         int space = requestLine.indexOf(' ');
-        RestRequest request = RestRequest.create(requestLine.substring(0, space), requestLine.substring(space + 1), body);
+        RestRequest request =
+                RestRequest.create(requestLine.substring(0, space), requestLine.substring(space + 1), body);
         RestResponse response = cluster.getTarget(region).execute(request.withTimeout(TestCluster.TIMEOUT));
-        assertThat(response.status()).as("%s: %s", requestLine, response.describe()).isEqualTo(expectedStatus);
+        assertThat(response.status())
+                .as("%s: %s", requestLine, response.describe())
+                .isEqualTo(expectedStatus);
         return response;
     }
 
@@ -58,11 +61,17 @@ class ApiContractIT {
         assertError(404, "PUT /lifecycle/_doc/1", "{}", "index_not_found_exception");
         assertError(400, "PUT /lifecycle", "{\"mappings\": {\"properties\": {\"a\": {\"type\": \"ip\"}}}}", "ip");
         assertError(400, "PUT /Lifecycle", "", "invalid_index_name_exception");
-        assertThat(fetchJson(200, "PUT /lifecycle", MAPPINGS).required("shards_acknowledged").asBoolean()).isTrue();
-        assertThat(fetchJson(200, "GET /lifecycle/_count", "").required("count").asInt()).isZero();
+        assertThat(fetchJson(200, "PUT /lifecycle", MAPPINGS)
+                        .required("shards_acknowledged")
+                        .asBoolean())
+                .isTrue();
+        assertThat(fetchJson(200, "GET /lifecycle/_count", "").required("count").asInt())
+                .isZero();
         assertError(400, "PUT /lifecycle", "", "resource_already_exists_exception");
         sendRequest(200, "HEAD /lifecycle", "");
-        assertThat(fetchJson(200, "GET /lifecycle", "").requiredAt("/lifecycle/settings/index/number_of_shards").asString())
+        assertThat(fetchJson(200, "GET /lifecycle", "")
+                        .requiredAt("/lifecycle/settings/index/number_of_shards")
+                        .asString())
                 .isEqualTo("1");
         assertThat(fetchJson(200, "GET /lifecycle/_mapping", "")
                         .requiredAt("/lifecycle/mappings/properties/price/type")
@@ -78,7 +87,9 @@ class ApiContractIT {
     void versionsWritesAndKeepsDeletesFinal() throws IOException {
         sendRequest(200, "PUT /writes", MAPPINGS);
         String id = RestRequest.encodeSegment("a/b é+?");
-        long seqNo = fetchJson(201, "PUT /writes/_doc/" + id, "{\"price\": 1}").required("_seq_no").asLong();
+        long seqNo = fetchJson(201, "PUT /writes/_doc/" + id, "{\"price\": 1}")
+                .required("_seq_no")
+                .asLong();
         assertError(409, "PUT /writes/_create/" + id, "{}", "version_conflict_engine_exception");
         String condition = "?if_seq_no=" + seqNo + "&if_primary_term=1";
         sendRequest(200, "POST /writes/_update/" + id + condition + "&refresh=true", "{\"doc\": {\"tag\": \"x\"}}");
@@ -95,7 +106,8 @@ class ApiContractIT {
         JsonNode unknown = fetchJson(404, "DELETE /writes/_doc/unknown", "");
         assertThat(unknown.required("result").asString()).isEqualTo("not_found");
         assertThat(unknown.required("_seq_no").asLong()).isGreaterThan(seqNo);
-        String generatedId = fetchJson(201, "POST /writes/_doc", "{}").required("_id").asString();
+        String generatedId =
+                fetchJson(201, "POST /writes/_doc", "{}").required("_id").asString();
         sendRequest(200, "POST /writes/_refresh", "");
         sendRequest(200, "HEAD /writes/_doc/" + generatedId, "");
         sendRequest(404, "HEAD /writes/_doc/" + id, "");
@@ -122,20 +134,23 @@ class ApiContractIT {
             assertThat(item.required("status").asInt() / 100).as("item %d", i).isEqualTo(i % 2 == 0 ? 4 : 2);
             assertThat(item.has("_seq_no")).isEqualTo(i % 2 == 1);
         }
-        assertThat(fetchJson(200, "GET /items/_count", "").required("count").asInt()).isEqualTo(badItems.size() - 1);
+        assertThat(fetchJson(200, "GET /items/_count", "").required("count").asInt())
+                .isEqualTo(badItems.size() - 1);
     }
 
     @Test
     void executesALargeBulkInOrderAndNamesTheLimits() throws IOException {
         sendRequest(200, "PUT /limits", MAPPINGS);
         String item = "{\"index\":{\"_id\":\"1\"}}\n{\"text\":\"" + "t".repeat(1_000) + "\"}\n";
-        JsonNode items = fetchJson(200, "POST /limits/_bulk", item.repeat(10_000)).required("items");
+        JsonNode items =
+                fetchJson(200, "POST /limits/_bulk", item.repeat(10_000)).required("items");
         for (int i = 0; i < 10_000; i++) {
             assertThat(items.get(i).requiredAt("/index/_version").asInt()).isEqualTo(i + 1);
         }
         String half = "\"" + "h".repeat(600_000) + "\"";
         sendRequest(201, "PUT /limits/_doc/" + "i".repeat(512), "{\"a\":" + half + "}");
-        assertError(400, "POST /limits/_update/" + "i".repeat(512), "{\"doc\":{\"b\":" + half + "}}", "max_document_bytes");
+        assertError(
+                400, "POST /limits/_update/" + "i".repeat(512), "{\"doc\":{\"b\":" + half + "}}", "max_document_bytes");
         assertError(400, "PUT /limits/_doc/" + "i".repeat(513), "{}", "limits.max_id_bytes");
         assertError(413, "POST /limits/_bulk", "\n".repeat((100 << 20) + 1), "limits.max_request_bytes");
         assertError(400, "GET /limits/_search?from=10000&size=1", "", "10000");
@@ -146,7 +161,9 @@ class ApiContractIT {
     @Test
     void labelsEveryReadAndRefusesUnmetDemandsWhileCutOff() throws IOException {
         sendRequest(200, "PUT /fresh", MAPPINGS);
-        long seqNo = cluster.execute(HOME, "PUT", "/fresh/_doc/1", "{}").required("_seq_no").asLong();
+        long seqNo = cluster.execute(HOME, "PUT", "/fresh/_doc/1", "{}")
+                .required("_seq_no")
+                .asLong();
         assertLabel(sendRequest(200, "GET /fresh/_doc/1?freshness_timeout=60s&min_watermark=" + seqNo, ""), false);
         assertLabel(sendRequest(404, "GET /fresh/_doc/2", ""), false);
         JsonNode responses = fetchJson(200, "POST /_msearch", "{\"index\":\"fresh\"}\n{}\n".repeat(2));
@@ -154,16 +171,22 @@ class ApiContractIT {
 
         cluster.getProcesses().cutRegion(region);
         try {
-            TestCluster.waitFor("the stale label").until(() -> fetchJson(200, "GET /fresh/_count", "")
-                    .requiredAt("/_replication/stale")
-                    .asBoolean());
+            TestCluster.waitFor("the stale label")
+                    .until(() -> fetchJson(200, "GET /fresh/_count", "")
+                            .requiredAt("/_replication/stale")
+                            .asBoolean());
             assertLabel(sendRequest(200, "GET /fresh/_search?min_watermark=" + seqNo, ""), true);
             assertLabel(sendRequest(412, "GET /fresh/_search?max_lag=1s", ""), true);
             assertError(412, "GET /fresh/_doc/1?min_watermark=" + Long.MAX_VALUE, "", "stale_region_exception");
             // A write that waited for its timeout would outlast the client's.
             sendRequest(503, "PUT /fresh/_doc/2?timeout=1h", "{}");
-            assertThat(fetchJson(200, "GET /_cluster/health", "").required("status").asString()).isEqualTo("yellow");
-            assertThat(fetchJson(200, "GET /_replication", "").requiredAt("/regions/" + region + "/state").asString())
+            assertThat(fetchJson(200, "GET /_cluster/health", "")
+                            .required("status")
+                            .asString())
+                    .isEqualTo("yellow");
+            assertThat(fetchJson(200, "GET /_replication", "")
+                            .requiredAt("/regions/" + region + "/state")
+                            .asString())
                     .isEqualTo("unreachable");
         } finally {
             cluster.getProcesses().heal();
@@ -187,7 +210,10 @@ class ApiContractIT {
         sendRequest(201, "PUT /layout/_doc/1?refresh", "{\"tag\": \"x\"}");
         assertError(400, "GET /layout/_count", "{\"query\": {\"term\": {\"tag\": \"x\"}}}", "tag");
         String rebuild = "{\"cutover\": \"manual\", " + MAPPINGS.substring(1);
-        assertThat(fetchJson(202, "POST /layout/_rebuild", rebuild).required("generation").asInt()).isEqualTo(2);
+        assertThat(fetchJson(202, "POST /layout/_rebuild", rebuild)
+                        .required("generation")
+                        .asInt())
+                .isEqualTo(2);
         sendRequest(409, "POST /layout/_rebuild", rebuild);
         sendRequest(200, "DELETE /layout/_rebuild", "");
         awaitRebuildState("aborted");
@@ -202,22 +228,26 @@ class ApiContractIT {
     }
 
     private static void awaitRebuildState(String state) {
-        TestCluster.waitFor(state).until(() -> fetchJson(200, "GET /layout/_rebuild", "")
-                .required("state")
-                .asString()
-                .equals(state));
+        TestCluster.waitFor(state)
+                .until(() -> fetchJson(200, "GET /layout/_rebuild", "")
+                        .required("state")
+                        .asString()
+                        .equals(state));
     }
 
     @Test
     void changesRunTimeSettingsAndReportsTheCluster() throws IOException {
         String update = "{\"persistent\": {\"backfill\": {\"max_rate\": %s}}}";
         sendRequest(200, "PUT /_cluster/settings", update.formatted("\"50mbit\""));
-        assertThat(fetchJson(200, "GET /_cluster/settings", "").requiredAt("/persistent/backfill/max_rate").asString())
+        assertThat(fetchJson(200, "GET /_cluster/settings", "")
+                        .requiredAt("/persistent/backfill/max_rate")
+                        .asString())
                 .isEqualTo("50mbit");
         assertError(400, "PUT /_cluster/settings", update.formatted("\"fast\""), "backfill.max_rate");
         assertError(400, "PUT /_cluster/settings", "{\"persistent\": {\"stale_after\": \"1s\"}}", "stale_after");
         sendRequest(200, "PUT /_cluster/settings", update.formatted("null"));
-        assertThat(fetchJson(200, "GET /_cluster/settings", "").required("persistent")).isEmpty();
+        assertThat(fetchJson(200, "GET /_cluster/settings", "").required("persistent"))
+                .isEmpty();
         assertThat(fetchJson(200, "GET /_replication", "").required("regions").propertyNames())
                 .containsExactlyElementsOf(cluster.listRegions());
         assertThat(sendRequest(200, "GET /metrics", "").body()).asString().contains("tidemark_http_requests_seconds");

@@ -59,7 +59,9 @@ class VerifyIT {
             long skippedCount = 0;
             for (int run = 0; run < 5 || skippedCount == 0; run++) {
                 JsonNode result = verifyIndex("busy", "");
-                assertThat(result.required("clean").asBoolean()).as("%s", result).isTrue();
+                assertThat(result.required("clean").asBoolean())
+                        .as("%s", result)
+                        .isTrue();
                 assertThat(result.required("replicas")).hasSize(2 * 3 * 2);
                 checkedCount += result.required("documents_checked").asLong();
                 skippedCount += result.required("documents_skipped").asLong();

@@ -41,13 +41,13 @@ public final class GatewayRole implements AutoCloseable {
         RegionWaiter waiter = new RegionWaiter(reader, context.loop());
         ReadProtocol protocol = new ReadProtocol(context.settings());
         HomeCalls homeCalls = new HomeCalls(home, context.settings().get(GatewaySettings.WRITE_TIMEOUT));
-        // Routes are matched in this order, so the most frequent come first.
+        // The first match wins: the most frequent routes come first, and GET /metrics precedes GET /{index}.
         List<Route> routes = new ArrayList<>();
         routes.addAll(new WriteRoutes(context, home, waiter, workers).listRoutes());
+        routes.addAll(new ClusterRoutes(context, home, reader, workers).listRoutes());
         routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol).listRoutes());
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());
-        routes.addAll(new ClusterRoutes(context, home, reader, workers).listRoutes());
         routes.addAll(new SettingsRoutes(homeCalls, RUNTIME_SETTINGS).listRoutes());
         verification = new VerifyRoutes(context, home);
         routes.addAll(verification.listRoutes());

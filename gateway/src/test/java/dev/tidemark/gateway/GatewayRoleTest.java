@@ -1,6 +1,5 @@
 package dev.tidemark.gateway;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -36,6 +35,7 @@ import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,7 +60,11 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     private static final Topology TOPOLOGY = new Topology(
             "us", List.of(new NodeSpec("eu-1", "eu", List.of(Role.GATEWAY), "127.0.0.1", 1, 0, 0, Map.of())));
     private static final Generation GENERATION = new Generation(
-            1, 1, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of("eu", List.of(List.of("a", "b"))));
+            1,
+            1,
+            new Layout(1, 1, false, "{}", "{}"),
+            Generation.Source.HOME,
+            Map.of("eu", List.of(List.of("a", "b"))));
     private static final Catalog CATALOG = new Catalog(
             1,
             History.EMPTY,
@@ -76,7 +80,8 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         /** Saves each operation at the position that its id spells. */
         void saveOperations() {
             response.complete(new WriteResponse(getOperations().stream()
-                    .map(operation -> new WriteResult(WriteResult.Outcome.CREATED, 1, Long.parseLong(operation.id()), null))
+                    .map(operation ->
+                            new WriteResult(WriteResult.Outcome.CREATED, 1, Long.parseLong(operation.id()), null))
                     .toList()));
         }
     }
@@ -175,7 +180,8 @@ class GatewayRoleTest implements HomeClient, RegionReader {
             connections.add(new RawConnection(gateway.getPort()));
             connections.getLast().sendRequest("PUT /items/_doc/" + id, "{}");
         }
-        await().until(() -> context.metrics().get("tidemark.http.inflight.requests").gauge().value() == 50);
+        await().until(() ->
+                context.metrics().get("tidemark.http.inflight.requests").gauge().value() == 50);
         gate.complete(null);
         int callCount = 0;
         for (int savedCount = 0; savedCount < 50; callCount++) {
@@ -186,7 +192,8 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         assertThat(callCount).isLessThan(50);
         for (int id = 1; id <= 50; id++) {
             try (RawConnection client = connections.get(id - 1)) {
-                assertThat(client.readResponse().parseJson().required("_seq_no").asInt()).isEqualTo(id);
+                assertThat(client.readResponse().parseJson().required("_seq_no").asInt())
+                        .isEqualTo(id);
             }
         }
     }
@@ -222,7 +229,9 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         assertThat(fetchHealth()).isEqualTo("red");
         replicas = Map.of("a", reportReplica(5), "b", reportReplica(4));
         assertThat(fetchHealth()).isEqualTo("yellow");
-        assertThat(connection.execute("GET /_cluster/health?wait_for_status=green&timeout=100ms", "").status())
+        assertThat(connection
+                        .execute("GET /_cluster/health?wait_for_status=green&timeout=100ms", "")
+                        .status())
                 .isEqualTo(408);
         replicas = Map.of("a", reportReplica(5), "b", reportReplica(5));
         assertThat(fetchHealth()).isEqualTo("green");
@@ -234,7 +243,11 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     }
 
     private String fetchHealth() throws IOException {
-        return connection.execute("GET /_cluster/health", "").parseJson().required("status").asString();
+        return connection
+                .execute("GET /_cluster/health", "")
+                .parseJson()
+                .required("status")
+                .asString();
     }
 
     private static List<ReplicaStatus> reportReplica(long seqNo) {

@@ -37,7 +37,8 @@ public final class RawConnection implements AutoCloseable {
 
     public static String formatHead(String requestLine, long contentLength, String... headers) {
         return requestLine + " HTTP/1.1\r\nContent-Length: " + contentLength + "\r\n"
-                + String.join("", Stream.of(headers).map(header -> header + "\r\n").toList()) + "\r\n";
+                + String.join(
+                        "", Stream.of(headers).map(header -> header + "\r\n").toList()) + "\r\n";
     }
 
     public void sendText(String text) throws IOException {

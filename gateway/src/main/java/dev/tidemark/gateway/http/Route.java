@@ -57,7 +57,7 @@ public record Route(
         return new Route(methods, segments, access, true, parameters, handler);
     }
 
-    /** Index names never start with an underscore, so no path matches both {@code {index}} and a literal. */
+    /** Index names never start with an underscore, so {@code {index}} does not match such a segment. */
     boolean matchesPath(List<String> path) {
         if (path.size() != segments.size()) {
             return false;

@@ -45,7 +45,8 @@ class HttpServerTest {
             heldResponses.add(response);
             return request.cancelOnDisconnect(response);
         };
-        Route.Handler echoBody = request -> CompletableFuture.completedFuture(RestResponse.ofJson(200, request.getBody()));
+        Route.Handler echoBody =
+                request -> CompletableFuture.completedFuture(RestResponse.ofJson(200, request.getBody()));
         Route.Handler echoId = request -> CompletableFuture.completedFuture(
                 RestResponse.ofJson(200, Json.MAPPER.getNodeFactory().stringNode(request.getPathVariable("{id}"))));
         List<Route> routes = List.of(
@@ -115,14 +116,18 @@ class HttpServerTest {
         startServer(Map.of());
         String body = """
                 {"took":1.10,"empty":[],"items":[{"index":{"id":"a","error":{"type":"t"}}},{"delete":{"id":"b"}}]}""";
-        assertThat(connection.execute("POST /_echo?filter_path=" + filterPath, body).getText())
+        assertThat(connection
+                        .execute("POST /_echo?filter_path=" + filterPath, body)
+                        .getText())
                 .isEqualTo(expected);
     }
 
     @Test
     void indentsWithoutChangingNumbers() throws IOException {
         startServer(Map.of());
-        assertThat(connection.execute("POST /_echo?pretty", "{\"a\":0.10000000000000000001}").getText())
+        assertThat(connection
+                        .execute("POST /_echo?pretty", "{\"a\":0.10000000000000000001}")
+                        .getText())
                 .isEqualTo("{\n  \"a\" : 0.10000000000000000001\n}\n");
     }
 
@@ -193,8 +198,8 @@ class HttpServerTest {
         startServer(Map.of("limits.max_request_bytes", "64kb"));
         for (int length : new int[] {65_536, 65_537}) {
             byte[] body = compressText("1".repeat(length));
-            connection.sendText(
-                    formatHead("POST /_echo", body.length, JSON, "Content-Encoding: gzip", "Accept-Encoding: br, gzip"));
+            connection.sendText(formatHead(
+                    "POST /_echo", body.length, JSON, "Content-Encoding: gzip", "Accept-Encoding: br, gzip"));
             connection.sendBytes(body);
         }
         Response accepted = connection.readResponse();
@@ -208,17 +213,21 @@ class HttpServerTest {
 
     @Test
     void refusesLargeRequestsOverTheMemoryBudgetAndStillServesSmallOnes() throws Exception {
-        String ratio = String.format(Locale.ROOT, "%.9f", 1e6 / (double) Runtime.getRuntime().maxMemory());
+        String ratio = String.format(
+                Locale.ROOT, "%.9f", 1e6 / (double) Runtime.getRuntime().maxMemory());
         startServer(Map.of("http.memory_ratio", ratio));
         try (RawConnection other = new RawConnection(server.getPort())) {
             other.sendRequest("POST /_read", "1".repeat(800_000));
             CompletableFuture<RestResponse> held = heldResponses.take();
-            assertThat(connection.execute("POST /_echo", "1".repeat(100_000)).status()).isEqualTo(429);
-            assertThat(connection.execute("POST /_echo", "1".repeat(900_000)).status()).isEqualTo(413);
+            assertThat(connection.execute("POST /_echo", "1".repeat(100_000)).status())
+                    .isEqualTo(429);
+            assertThat(connection.execute("POST /_echo", "1".repeat(900_000)).status())
+                    .isEqualTo(413);
             assertThat(connection.execute("POST /_echo", "{}").status()).isEqualTo(200);
             held.complete(createResponse("{}"));
             other.readResponse();
-            assertThat(connection.execute("POST /_echo", "1".repeat(100_000)).status()).isEqualTo(200);
+            assertThat(connection.execute("POST /_echo", "1".repeat(100_000)).status())
+                    .isEqualTo(200);
         }
     }
 
@@ -229,7 +238,8 @@ class HttpServerTest {
         try (RawConnection other = new RawConnection(server.getPort())) {
             other.sendRequest("POST /_read", "");
             held = heldResponses.take();
-            assertThat(connection.execute("POST /_echo", "{}").getText()).contains("429", "http.max_concurrent_requests");
+            assertThat(connection.execute("POST /_echo", "{}").getText())
+                    .contains("429", "http.max_concurrent_requests");
         }
         await().until(held::isCancelled);
     }

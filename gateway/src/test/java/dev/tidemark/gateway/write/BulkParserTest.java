@@ -9,7 +9,6 @@ import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteResult;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import net.jqwik.api.Arbitraries;
@@ -47,8 +46,9 @@ class BulkParserTest {
         }
 
         String formatLines(String newline) {
-            String options =
-                    isDefective() ? DEFECTS.get(defect).getFirst() : "{\"_id\":" + Json.MAPPER.writeValueAsString(id) + "}}";
+            String options = isDefective()
+                    ? DEFECTS.get(defect).getFirst()
+                    : "{\"_id\":" + Json.MAPPER.writeValueAsString(id) + "}}";
             String separator = newline + (" " + newline).repeat(blankLineCount);
             return "{\"" + type.name().toLowerCase(Locale.ROOT) + "\":" + options + separator
                     + (getSource().isEmpty() ? "" : getSource() + separator);
@@ -78,7 +78,8 @@ class BulkParserTest {
     }
 
     @Property(seed = "1")
-    void aDefectAffectsOnlyItsOwnItem(@ForAll("provideItems") List<Item> items, @ForAll boolean crlf, @ForAll boolean marked) {
+    void aDefectAffectsOnlyItsOwnItem(
+            @ForAll("provideItems") List<Item> items, @ForAll boolean crlf, @ForAll boolean marked) {
         StringBuilder text = new StringBuilder(marked ? "\uFEFF" : "");
         items.forEach(item -> text.append(item.formatLines(crlf ? "\r\n" : "\n")));
         byte[] body = text.toString().getBytes(StandardCharsets.UTF_8);
@@ -91,7 +92,8 @@ class BulkParserTest {
             assertThat(parsed.get(i).type()).isEqualTo(expected.type());
             if (expected.isDefective()) {
                 assertThat(parsed.get(i).error().status()).isEqualTo(400);
-                assertThat(parsed.get(i).error().reason()).contains(DEFECTS.get(expected.defect()).getLast());
+                assertThat(parsed.get(i).error().reason())
+                        .contains(DEFECTS.get(expected.defect()).getLast());
             } else {
                 assertThat(parsed.get(i).error()).isNull();
                 assertThat(parsed.get(i).id()).isEqualTo(expected.id());
@@ -122,7 +124,8 @@ class BulkParserTest {
         List<WriteResult> results = items.stream()
                 .map(item -> item.error() == null ? created : WriteResult.ofFailure(item.error()))
                 .toList();
-        byte[] response = WriteResponses.formatBulkResults(items, results, false, 0).body();
+        byte[] response =
+                WriteResponses.formatBulkResults(items, results, false, 0).body();
         assertThat(Json.MAPPER.readTree(response).required("items")).hasSameSizeAs(items);
         items.stream()
                 .filter(item -> item.error() == null)
