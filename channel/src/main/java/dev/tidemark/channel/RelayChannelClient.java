@@ -28,7 +28,8 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RelayChannelClient.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration SELECT_INTERVAL = Duration.ofMillis(50);
-    private static final long WINDOW_BYTES = 16 << 20;
+    private static final long MIN_WINDOW_BYTES = 256 << 10;
+    private static final long MAX_WINDOW_BYTES = 16 << 20;
     private static final long GAP_DELAY_NANOS = Duration.ofMillis(400).toNanos();
 
     /** A backfill costs far more than waiting this long for a relay that restarts, and may hold the position. */
@@ -36,6 +37,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
 
     private final RoleContext context;
     private final Subscriber subscriber;
+    private final long totalWindowBytes = Runtime.getRuntime().maxMemory() / 8;
     private final List<ShardSubscription> subscriptions = new ArrayList<>();
     private final ProgressTracker progress = new ProgressTracker();
     private final List<EventLoop.Timer> timers;
@@ -115,7 +117,8 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
 
         @Override
         public long getAvailableBytes() {
-            return WINDOW_BYTES - unreleasedBytes.get();
+            long shareBytes = totalWindowBytes / Math.max(1, subscriptions.size());
+            return Math.clamp(shareBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES) - unreleasedBytes.get();
         }
 
         @Override

@@ -23,7 +23,7 @@ public final class BackfillClient {
     }
 
     /**
-     * The chunk may be smaller than {@code request.maxBytes()} allows. Fails with an {@link ApiException}; after status
+     * Fails with an {@link ApiException}; after status
      * 429 or 503 the caller tries again.
      */
     public CompletableFuture<BackfillChunk> fetchFromHome(BackfillRequest request) {

@@ -38,8 +38,7 @@ public final class BackfillForwarder implements AutoCloseable {
     private static final int MAX_QUEUED_PER_NODE = 1024;
     private static final int MAX_IN_FLIGHT_COUNT = 256;
     private static final long MAX_IN_FLIGHT_BYTES = 64 << 20;
-    private static final int MIN_CHUNK_BYTES = 16 << 10;
-    private static final double CHUNK_SECONDS = 0.04;
+    private static final int INITIAL_CHUNK_BYTES = 192 << 10;
     private static final double BURST_SECONDS = 0.02;
     private static final double SOURCE_LATENCY_SECONDS = 0.5;
     private static final double UNLIMITED_BYTES_PER_SECOND = 1e12;
@@ -54,7 +53,7 @@ public final class BackfillForwarder implements AutoCloseable {
         List<Source> listBackfillSources();
     }
 
-    private record Pending(BackfillRequest request, long arrivalNanos, CompletableFuture<TimedChunk> result) {}
+    private record Pending(PacedBackfillRequest request, long arrivalNanos, CompletableFuture<TimedChunk> result) {}
 
     private final RoleContext context;
     private final Route route;
@@ -77,8 +76,7 @@ public final class BackfillForwarder implements AutoCloseable {
     private long intervalBulkBytes;
     private @Nullable Address liveSender;
 
-    /** The average ratio of a chunk's encoded size to the {@code maxBytes} of its request. */
-    private double sizeRatio = 0.5;
+    private double averageChunkBytes = INITIAL_CHUNK_BYTES;
 
     private long inFlightBytes;
     private int inFlightCount;
@@ -139,7 +137,7 @@ public final class BackfillForwarder implements AutoCloseable {
             return CompletableFuture.failedFuture(ApiException.rejected(
                     "node [" + sender.node() + "] has " + queue.size() + " backfill requests queued"));
         }
-        Pending pending = new Pending(paced.request(), context.loop().getNanoTime(), new CompletableFuture<>());
+        Pending pending = new Pending(paced, context.loop().getNanoTime(), new CompletableFuture<>());
         queue.addLast(pending);
         dispatchRequests();
         return pending.result();
@@ -172,7 +170,7 @@ public final class BackfillForwarder implements AutoCloseable {
             if (!turn.getValue().isEmpty()) {
                 queues.putLast(turn.getKey(), turn.getValue());
             }
-            forwardRequest(pending, rate);
+            forwardRequest(pending);
         }
     }
 
@@ -186,26 +184,21 @@ public final class BackfillForwarder implements AutoCloseable {
         }
     }
 
-    private void forwardRequest(Pending pending, double rate) {
-        BackfillRequest original = pending.request();
-        // A live frame may wait behind one whole chunk, so a chunk's size follows the rate.
-        double chunkBytes = Math.max(MIN_CHUNK_BYTES, rate * CHUNK_SECONDS / Math.max(sizeRatio, 0.25));
-        int maxBytes = (int) Math.max(1, Math.min(original.maxBytes(), chunkBytes));
-        PacedBackfillRequest request = new PacedBackfillRequest(new BackfillRequest(
-                original.indexId(), original.range(), original.sinceSeqNo(), original.minimumMark(), maxBytes));
-        long expectedBytes = (long) (maxBytes * sizeRatio);
+    private void forwardRequest(Pending pending) {
+        long expectedBytes = (long) averageChunkBytes;
         budgetBytes -= expectedBytes;
         inFlightBytes += expectedBytes;
         inFlightCount++;
         Address source = sources.get(context.random().nextInt(sources.size())).address();
-        CompletableFuture<TimedChunk> call = context.endpoint().call(source, Lane.BULK, request, CALL_TIMEOUT);
+        CompletableFuture<TimedChunk> call =
+                context.endpoint().call(source, Lane.BULK, pending.request(), CALL_TIMEOUT);
         WatchedCall.watchNode(context, source.node(), MAX_SILENCE, call)
                 .whenComplete((response, failure) -> context.loop().execute(() -> {
                     inFlightBytes -= expectedBytes;
                     inFlightCount--;
                     budgetBytes += expectedBytes;
                     if (failure == null) {
-                        recordChunk(source, response, maxBytes);
+                        recordChunk(source, response);
                         pending.result().complete(new TimedChunk(context.loop().getNanoTime(), response.chunk()));
                     } else {
                         pending.result().completeExceptionally(PacedBackfillRequest.toApiException(failure));
@@ -214,12 +207,13 @@ public final class BackfillForwarder implements AutoCloseable {
                 }));
     }
 
-    private void recordChunk(Address source, TimedChunk response, int maxBytes) {
+    private void recordChunk(Address source, TimedChunk response) {
         int bytes = response.chunk().payload().length;
         budgetBytes -= bytes;
         intervalBulkBytes += bytes;
         wanBytes += context.isInRegion(source.node()) ? 0 : bytes;
-        sizeRatio += 0.1 * (Math.min(1, (double) bytes / maxBytes) - sizeRatio);
+        // An underestimate releases a burst, so the average rises quickly and falls slowly.
+        averageChunkBytes += (bytes > averageChunkBytes ? 0.3 : 0.1) * (bytes - averageChunkBytes);
         bulkDelay.addSample(source, response.sentNanos(), context.loop().getNanoTime());
     }
 
@@ -237,8 +231,13 @@ public final class BackfillForwarder implements AutoCloseable {
                     roundTripSeconds,
                     intervalLiveBytes,
                     intervalBulkBytes,
+                    averageChunkBytes,
                     liveQueueSeconds,
                     bulkQueueSeconds));
+        }
+        if (inFlightCount == 0 && queues.isEmpty()) {
+            // The next backfill may have larger chunks than the last.
+            averageChunkBytes += 0.1 * (INITIAL_CHUNK_BYTES - averageChunkBytes);
         }
         intervalStartNanos = nowNanos;
         intervalLiveBytes = 0;

@@ -5,8 +5,8 @@ import dev.tidemark.transport.Request;
 
 /**
  * Asks for the documents and tombstones of a prefix of {@code range} whose {@code seqNo} exceeds {@code sinceSeqNo}.
- * Requests for disjoint ranges are independent, so they can be pipelined. A log node answers from the home store, a
- * relay forwards to a log node within its link's budget, and an index node answers from its active generation.
+ * Requests for disjoint ranges are independent, so they can be pipelined. A log node answers from the home store,
+ * which other nodes reach through {@link BackfillClient}; an index node answers from its active generation.
  *
  * @param minimumMark the source reads at this position or a later one, or fails with status 503
  * @param maxBytes the chunk ends at the first hash boundary after this many bytes of source

@@ -7,9 +7,10 @@ package dev.tidemark.channel.backfill;
 final class BulkRateController {
     private static final double LIVE_TARGET_SECONDS = 0.02;
 
-    /** Higher than the live target, because a chunk's delay includes its own transmission. */
+    /** Higher than the live target, because only other chunks wait in a queue that the live lane does not share. */
     private static final double BULK_TARGET_SECONDS = 0.12;
 
+    private static final double MAX_CHUNK_SECONDS = 0.25;
     private static final double INITIAL_BYTES_PER_SECOND = 1 << 20;
     private static final double MIN_BYTES_PER_SECOND = 32 << 10;
     private static final double GUARANTEED_SHARE = 0.1;
@@ -28,6 +29,7 @@ final class BulkRateController {
             double roundTripSeconds,
             long liveBytes,
             long bulkBytes,
+            double chunkBytes,
             double liveQueueSeconds,
             double bulkQueueSeconds) {}
 
@@ -48,8 +50,12 @@ final class BulkRateController {
         double roundSeconds = sample.roundTripSeconds() + sample.seconds();
         double rounds = sample.seconds() / roundSeconds;
         roundsSinceDecrease += rounds;
+        // On a slow link one chunk delays the live stream for a whole interval, although no queue stands.
+        double chunkSeconds = Math.min(MAX_CHUNK_SECONDS, sample.chunkBytes() / (liveBytesPerSecond + bytesPerSecond));
         double excessSeconds = Math.max(
-                sample.liveQueueSeconds() - LIVE_TARGET_SECONDS, sample.bulkQueueSeconds() - BULK_TARGET_SECONDS);
+                        sample.liveQueueSeconds() - LIVE_TARGET_SECONDS,
+                        sample.bulkQueueSeconds() - BULK_TARGET_SECONDS)
+                - chunkSeconds;
         if (bytesPerSecond > 4 * bulkBytesPerSecond + INITIAL_BYTES_PER_SECOND) {
             // A rate that is not in use has not been tested against the link.
             bytesPerSecond *= 1 - GROWTH_STEP;

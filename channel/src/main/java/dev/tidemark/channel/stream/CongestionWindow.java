@@ -31,6 +31,10 @@ final class CongestionWindow {
         roundStartNanos = nowNanos;
     }
 
+    long getBaseRoundTripNanos() {
+        return baseNanos;
+    }
+
     boolean tryAdmit(long inFlightBytes) {
         limited |= inFlightBytes >= windowBytes;
         return inFlightBytes < windowBytes;

@@ -25,21 +25,23 @@ final class FrameSender {
     private static final long TAIL_PROBE_NANOS = Duration.ofMillis(15).toNanos();
     private static final long LOCAL_REORDER_NANOS = Duration.ofMillis(3).toNanos();
     private static final long WAN_REORDER_NANOS = Duration.ofMillis(15).toNanos();
-    private static final long CERTAIN_LOSS_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long MAX_REORDER_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long CERTAIN_LOSS_NANOS = Duration.ofMillis(1500).toNanos();
     private static final long EXPIRY_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Early retransmissions, which may be spurious, add at most this fraction to the stream. */
     private static final double RETRANSMIT_RATIO = 0.2;
 
-    private static final long MAX_RETRANSMIT_BUDGET_BYTES = 1 << 20;
+    private static final long MAX_RETRANSMIT_BUDGET_BYTES = 256 << 10;
 
     private final RoleContext context;
     private final Address subscriber;
     private final long subscriptionId;
-    private final long reorderNanos;
+    private final long minReorderNanos;
     private final Counter retransmitCounter;
     private final CongestionWindow window;
     private final NavigableMap<Long, Frame> unacknowledged = new TreeMap<>();
+    private long reorderNanos;
     private long frameCount;
     private long sentBytes;
     private long receivedBytes;
@@ -60,7 +62,8 @@ final class FrameSender {
         this.subscriptionId = request.subscriptionId();
         this.creditBytes = request.creditBytes();
         this.retransmitCounter = retransmitCounter;
-        this.reorderNanos = context.isInRegion(subscriber.node()) ? LOCAL_REORDER_NANOS : WAN_REORDER_NANOS;
+        this.minReorderNanos = context.isInRegion(subscriber.node()) ? LOCAL_REORDER_NANOS : WAN_REORDER_NANOS;
+        this.reorderNanos = minReorderNanos;
         this.lastHeardNanos = context.loop().getNanoTime();
         this.newestEchoNanos = lastHeardNanos;
         this.window = window;
@@ -105,18 +108,36 @@ final class FrameSender {
         lastHeardNanos = context.loop().getNanoTime();
         creditBytes = Math.max(creditBytes, credit.creditBytes());
         receivedBytes = Math.max(receivedBytes, credit.receivedBytes());
-        unacknowledged.headMap(credit.nextFrameNumber()).clear();
+
         BitSet buffered = BitSet.valueOf(credit.bufferedFrames());
         unacknowledged
                 .headMap(credit.nextFrameNumber() + buffered.length())
-                .keySet()
-                .removeIf(frameNumber -> buffered.get((int) (frameNumber - credit.nextFrameNumber())));
+                .values()
+                .removeIf(frame -> {
+                    long bitIndex = frame.frameNumber() - credit.nextFrameNumber();
+                    boolean received = bitIndex < 0 || buffered.get((int) bitIndex);
+                    if (received) {
+                        adjustReorderWindow(frame);
+                    }
+                    return received;
+                });
         if (credit.echoNanos() - newestEchoNanos > 0) {
             newestEchoNanos = credit.echoNanos();
             window.recordRoundTrip(newestEchoNanos, lastHeardNanos);
             retransmitLostFrames();
         }
         return true;
+    }
+
+    /** A frame that is acknowledged within half a round trip of its retransmission was late, not lost. */
+    private void adjustReorderWindow(Frame acknowledged) {
+        long roundTripNanos = window.getBaseRoundTripNanos();
+        boolean spurious =
+                roundTripNanos != Long.MAX_VALUE && lastHeardNanos - acknowledged.sentNanos() < roundTripNanos / 2;
+        reorderNanos = Math.clamp(
+                spurious ? reorderNanos + reorderNanos / 4 : reorderNanos - reorderNanos / 512,
+                minReorderNanos,
+                MAX_REORDER_NANOS);
     }
 
     private void retransmitLostFrames() {
