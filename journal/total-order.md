@@ -1,0 +1,75 @@
+# One total order, and one sequencer
+
+## The problem
+
+Every response carries one watermark that must mean the same on every shard, and a rebuild must be able to cut the key
+space differently. An order per shard gives neither: the watermark becomes a vector, and its components are tied to one
+layout. One order across all indexes makes the watermark a number and a cut a position. Its price is a single sequencer,
+which must take 100,000 writes/s. Half of them are partial updates that need the old source.
+
+## Where a write is resolved
+
+| option | why not |
+| --- | --- |
+| Replicate requests, and resolve them on every log node at apply | Lookups, merges and validation run three times, on the one apply thread. Records for the channel would be compressed after the commit, on the lag's critical path. |
+| Resolve on one leader thread | Parsing, lookups, validation and compression measured 38 µs per write, which is 26,000 writes/s. |
+| Partition the keys over several resolver threads | The items of a bulk would no longer apply in order, and a catalog change needs a barrier across all partitions. |
+| **Resolve speculatively in parallel, confirm serially** | Chosen. |
+
+Only the last was built. Workers resolve slices of 64 operations against the store and a map of recent writes. The serial
+step looks each key up in that map once more, and resolves again only if the document has moved on. One rule makes this
+safe: a slice is valid while the catalog is the one that it was validated against, and nothing newer than the store's
+position at its lookups has been evicted from the map. Otherwise it is prepared again. The same path serves a catalog
+change, a full map, and a slice that stopped early because its documents were large.
+
+A conflict, a no-op, a 404 for an index and a commit probe have one mechanism too: each waits for the next Raft entry,
+which is empty if there is nothing to write. That proves both that the state it read is committed and that the node still
+led when the request arrived.
+
+A request that loses its leader is declined as not executed unless one of its own records reached the log. The gateway
+can then resend most of the requests that a failover catches in the queue.
+
+## Updates copy bytes
+
+A tree merge would re-serialize the document and change `1.10` to `1.1`. The merger instead splits the already validated
+source into members by scanning for quotes and brackets, and copies ranges. It is 3% of the workers' Java samples. Validating the
+merged document is 39% of them, across all write kinds, a third of that in date parsing. Validating only the patch
+was rejected: a patch to `location.lat` is valid or not depending on the rest, and the stored document may not fit a
+generation that began after it was written.
+
+## The store
+
+The starting assumption, from a prototype, was that one apply thread is not enough. That figure had included
+compaction. With compaction on RocksDB's own threads and up to 16 entries per write batch, one writer thread is enough,
+so each snapshot and each flush is the exact state after some entry. Several writers would have lost that, and backfill
+marks rest on it. The writer runs behind a 16 MiB queue, so that a RocksDB stall does not delay acknowledgements or the
+channel.
+
+Blob files for the sources were expected to win. One run each, side by side on a shared 32-core machine: 3 million
+listings, then 4 million writes of the standard mix, 2 GiB of store memory.
+
+| | table files | blob files |
+| --- | --- | --- |
+| Load, writes/s | 114,000 | 109,000 |
+| Mix, writes/s | 156,000 | 147,000 |
+| CPU per write of the mix, with compaction | 23.4 µs | 21.1 µs |
+| Random read with source | 18.5 µs | 17.6 µs |
+| Full scan, documents/s on one thread | 420,000 | 193,000 |
+| Size | 2.8 GB | 4.2 GB |
+| A flipped byte is reported as | the file and offset | `Blob CRC mismatch`, no file |
+
+Table files stay. Their compaction cost grows with the level count, so the comparison is worth repeating at 20 million
+documents and beyond. A scan for changes only passed about 1.8 million ids per second.
+
+## The ceiling
+
+CEILING
+
+## Bugs and wrong guesses
+
+- A full batch was first sealed just before the next record was added. When that seal also emitted a tick, the tick took
+  the position that the record had already been given. The always-on check of consecutive positions caught it, in the
+  test of small updates to a 1 MB document. Batches are now sealed after the record.
+- A flipped byte on a follower went unnoticed, because a follower reads almost nothing. Hence the scrubber.
+- A tombstone's own version under `external_gte` would have recreated the id under `allow_recreate`. Equal versions are
+  accepted only for a live document or another delete.
