@@ -70,6 +70,5 @@ CEILING
 - A full batch was first sealed just before the next record was added. When that seal also emitted a tick, the tick took
   the position that the record had already been given. The always-on check of consecutive positions caught it, in the
   test of small updates to a 1 MB document. Batches are now sealed after the record.
-- A flipped byte on a follower went unnoticed, because a follower reads almost nothing. Hence the scrubber.
-- A tombstone's own version under `external_gte` would have recreated the id under `allow_recreate`. Equal versions are
-  accepted only for a live document or another delete.
+- Checking checksums on reads is not enough: a follower reads almost nothing, and a store with a flipped byte opens
+  without complaint. Hence the scrubber.

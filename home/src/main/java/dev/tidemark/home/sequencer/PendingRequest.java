@@ -54,8 +54,8 @@ final class PendingRequest {
         return firstSeqNo;
     }
 
-    boolean hasUntakenItem() {
-        return takenCount < operations.size();
+    int getUntakenCount() {
+        return operations.size() - takenCount;
     }
 
     Item takeItem() {

@@ -30,19 +30,24 @@ import org.jspecify.annotations.Nullable;
  * operations is committed, whether or not it emitted a record. Confined to the term's event loop.
  */
 public final class Sequencer {
-    private static final int MAX_SLICE_OPERATION_COUNT = 64;
-    private static final int MAX_SLICE_BYTES = 128 << 10;
     private static final long MAX_PENDING_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 6, 128 << 20);
     private static final long MAX_RECENT_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 48 << 20);
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
 
+    /** A request is refused on arrival if it would wait for this part of the queue timeout before its first turn. */
+    private static final double MAX_FIRST_TURN_WAIT_RATIO = 0.25;
+
     /** Operations that are prepared together; {@code prepared} is null while a worker has them. */
     private static final class Slice {
-        final Deque<Item> items = new ArrayDeque<>();
+        final Deque<Item> items;
         WritePreparer.@Nullable PreparedWrites prepared;
 
         /** The store's position when the worker was asked; its lookups see at least this. */
         long readableSeqNo;
+
+        Slice(Deque<Item> items) {
+            this.items = items;
+        }
     }
 
     private final LeaderTerm term;
@@ -53,7 +58,7 @@ public final class Sequencer {
     private final RecentWrites recentWrites = new RecentWrites();
     private final WritePreparer preparer;
     private final Set<PendingRequest> unanswered = new LinkedHashSet<>();
-    private final Deque<PendingRequest> queue = new ArrayDeque<>();
+    private final RequestQueue queue;
     private final Deque<Slice> slices = new ArrayDeque<>();
     private WriteSchema schema;
     private volatile long pendingBytes;
@@ -66,6 +71,10 @@ public final class Sequencer {
         this.store = store;
         this.flowControl = flowControl;
         queueTimeout = term.settings().get(HomeSettings.QUEUE_TIMEOUT);
+        WriteResult timeoutResult = WriteResult.ofFailure(ApiException.rejected("the write was not admitted within "
+                        + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
+                .toError());
+        queue = new RequestQueue(queueTimeout.toNanos(), item -> completeItem(item, timeoutResult));
         preparer = new WritePreparer(store, recentWrites);
         schema = new WriteSchema(proposer.getCatalog(), term.settings());
     }
@@ -80,9 +89,14 @@ public final class Sequencer {
             throw ApiException.rejected("the home log has " + pendingBytes
                     + " bytes of pending writes, and its limit is " + MAX_PENDING_BYTES + "; retry with backoff");
         }
+        double rateLimit = flowControl.getRateLimit();
+        if (queue.getRoundOperationCount() / rateLimit * 1_000 > queueTimeout.toMillis() * MAX_FIRST_TURN_WAIT_RATIO) {
+            throw ApiException.rejected("flow control admits " + Math.round(rateLimit) + " writes per second, and "
+                    + queue.getRoundOperationCount() + " writes are ahead of this request; retry with backoff");
+        }
         addPendingBytes(request.getByteCount());
         unanswered.add(request);
-        queue.addLast(request);
+        queue.addRequest(request);
         fillSlices();
         return request.getResponse();
     }
@@ -101,38 +115,11 @@ public final class Sequencer {
 
     private void fillSlices() {
         while (!queue.isEmpty() && slices.size() < 2 * term.workerCount()) {
-            Slice slice = new Slice();
-            int sliceBytes = 0;
-            while (!queue.isEmpty() && hasRoom(slice, sliceBytes)) {
-                PendingRequest request = queue.removeFirst();
-                if (term.loop().getNanoTime() - request.getArrivalNanos() > queueTimeout.toNanos()) {
-                    rejectUntakenItems(request);
-                }
-                while (request.hasUntakenItem() && hasRoom(slice, sliceBytes)) {
-                    slice.items.addLast(request.takeItem());
-                    sliceBytes += slice.items.getLast().getOperation().body().length;
-                }
-                if (request.hasUntakenItem()) {
-                    queue.addLast(request);
-                }
-            }
+            Slice slice = new Slice(queue.takeSlice(term.loop().getNanoTime()));
             if (!slice.items.isEmpty()) {
                 slices.addLast(slice);
                 prepareSlice(slice);
             }
-        }
-    }
-
-    private static boolean hasRoom(Slice slice, int sliceBytes) {
-        return slice.items.size() < MAX_SLICE_OPERATION_COUNT && sliceBytes < MAX_SLICE_BYTES;
-    }
-
-    private void rejectUntakenItems(PendingRequest request) {
-        WriteResult rejection = WriteResult.ofFailure(ApiException.rejected("the write was not admitted within "
-                        + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
-                .toError());
-        while (request.hasUntakenItem()) {
-            completeItem(request.takeItem(), rejection);
         }
     }
 

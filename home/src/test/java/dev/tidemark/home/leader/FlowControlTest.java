@@ -18,6 +18,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.home.api.WriteResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,11 +56,35 @@ class FlowControlTest {
         runLoad(0, 30);
 
         assertThat(maxLagMs).isLessThan(2_500);
+        assertThat(rejectedCount).isZero();
         assertThat(savedCount).isGreaterThan(capacity * 30L * 85 / 100);
 
         regionCapacity = capacity * 0.6;
         runLoad(0, 10);
         assertThat(maxLagMs).isLessThan(3_000);
+    }
+
+    @Test
+    void refusesExcessOfSustainedOverloadAfterBriefQueueing() {
+        regionCapacity = 1_500;
+        runLoad(0, 1);
+        runLoad(5_000, 20);
+
+        assertThat(maxLagMs).isLessThan(2_500);
+        assertThat(maxLatencyMs).isLessThan(6_000);
+        assertThat(savedCount).isGreaterThan(25_000);
+        assertThat(rejectedCount).isGreaterThan(50_000);
+    }
+
+    @Test
+    void refusesOnlyTheTailOfRequestThatOutlastsQueueTimeout() {
+        runLoad(0, 1);
+        sendWrites(Collections.nCopies(10_000, createIndexWrite("a", "{}")), () -> {});
+        runLoad(0, 20);
+
+        assertThat(savedCount).isBetween(2_000L, 5_000L);
+        assertThat(savedCount + rejectedCount).isEqualTo(10_000);
+        assertThat(home.write(createIndexWrite("a", "{}")).getFirst().version()).isEqualTo(savedCount + 1);
     }
 
     @Test
@@ -121,7 +148,13 @@ class FlowControlTest {
 
     private void sendWrites(List<WriteOperation> operations, Runnable afterResponse) {
         long startNanos = home.simulation.getNanoTime();
-        home.send(new WriteRequest(operations)).thenAccept(response -> {
+        CompletableFuture<WriteResponse> future = home.send(new WriteRequest(operations));
+        future.whenComplete((_, failure) -> {
+            if (failure instanceof ApiException refusal && refusal.getStatus() == 429) {
+                rejectedCount += operations.size();
+            }
+        });
+        future.thenAccept(response -> {
             maxLatencyMs = Math.max(maxLatencyMs, (home.simulation.getNanoTime() - startNanos) / 1_000_000);
             for (WriteResult result : response.results()) {
                 savedCount += result.seqNo() > 0 ? 1 : 0;

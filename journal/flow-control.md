@@ -1,0 +1,58 @@
+# Flow control
+
+## The problem
+
+Home can save several times the writes that a small region can index. Without a limit, a bulk load turns the difference
+into lag. Yet a region that is cut off or catching up must not slow anyone, and a steady load that the regions can take
+must never wait, because acknowledgement latency counts.
+
+## Options
+
+Compared in the seeded simulation of `FlowControlTest`: the real sequencer, one region 250 ms away that applies 1,500
+writes/s, and an offered 10,000 writes/s for 20 s. Rates are a tenth of production's, `write.min_rate` included.
+
+| controller | maximum lag in the region |
+| --- | --- |
+| None | 17.0 s and growing |
+| Reactive: no limit until a report shows a queue, then the measured drain rate | 4.5 s |
+| **Window: always limited to what the region has shown that it can take** | 0.8 s |
+
+The reactive controller is the obvious reading of "slow down when the backlog grows", and it fails at the start. The
+first report of a queue arrives about 0.7 s after the load begins, and at 6.7 times the capacity that is already 4.5 s
+of backlog. No faster reaction removes the round trip. The rate has to be bounded before there is any sign of trouble, as
+in TCP's slow start.
+
+So each region has a capacity estimate `C` and a window of `C × (link delay + tick interval + 0.6 s)`. The limit is `C`
+plus the unused part of the window per 0.5 s, which is about `2.2 × C` when the region keeps up. `C` rises to any drain
+rate that the region shows, follows the drain rate down only while there is a standing queue, and otherwise decays over
+90 s. The cost is a ramp of a few seconds when a cold cluster is hit with its peak load at once.
+
+With four closed-loop bulk loaders for 30 s, in the same simulation:
+
+| capacity, round trip | saved writes/s | maximum lag | after the capacity drops by 40% |
+| --- | --- | --- | --- |
+| 400, 250 ms | 393 | 1.1 s | 1.6 s |
+| 1,500, 20 ms | 1,506 | 0.7 s | 1.3 s |
+| 1,500, 250 ms | 1,493 | 0.8 s | 1.6 s |
+| 3,000, 500 ms | 2,880 | 1.0 s | 1.9 s |
+
+REAL
+
+## Details that follow from the rules
+
+- **The limit is computed when a report arrives, and expires.** Computed continuously from the send side, the window
+  would close 0.6 s after a link is cut, and a silent region would slow writes.
+- **The link's delay is measured**, as the minimum age of the newest record that a relay reports. It is a full round trip,
+  and needs no clock in the region.
+- **Each shard's most advanced replica counts**, since the read point follows that one. With the slowest, one paused
+  node would throttle all writes. The price is that a slower second copy can fall behind during a long bulk load.
+- **Every log node keeps the timeline of applied positions**, so a new leader starts from the recent write rate and does
+  not ramp up from the minimum.
+- **A record costs one write per KiB.** `write.min_rate` in plain writes would admit 2 GB/s of maximum-size documents.
+
+## The queue
+
+Requests take turns, and at first only a 10 s timeout and a byte limit bounded the queue. The comparison above showed the
+flaw: under sustained open-loop overload every request was admitted, waited out most of the timeout, and a single write
+waited a whole round. A request is now refused on arrival if its first turn is more than a quarter of the timeout away at
+the current limit. A few large bulks still get no 429, because a round of theirs is short.
