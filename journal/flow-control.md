@@ -36,7 +36,6 @@ With four closed-loop bulk loaders for 30 s, in the same simulation:
 | 1,500, 250 ms | 1,493 | 0.8 s | 1.6 s |
 | 3,000, 500 ms | 2,880 | 1.0 s | 1.9 s |
 
-REAL
 
 ## Details that follow from the rules
 
@@ -55,4 +54,6 @@ REAL
 Requests take turns, and at first only a 10 s timeout and a byte limit bounded the queue. The comparison above showed the
 flaw: under sustained open-loop overload every request was admitted, waited out most of the timeout, and a single write
 waited a whole round. A request is now refused on arrival if its first turn is more than a quarter of the timeout away at
-the current limit. A few large bulks still get no 429, because a round of theirs is short.
+the current limit. A few large bulks still get no 429, because a round of theirs is short. That alone left the worst latency at 10 s: a turn
+ended where its slice was full, so a small request could be cut several times and wait a round each time. Turns are now
+whole.

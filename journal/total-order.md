@@ -16,7 +16,7 @@ which must take 100,000 writes/s. Half of them are partial updates that need the
 | Partition the keys over several resolver threads | The items of a bulk would no longer apply in order, and a catalog change needs a barrier across all partitions. |
 | **Resolve speculatively in parallel, confirm serially** | Chosen. |
 
-Only the last was built. Workers resolve slices of 64 operations against the store and a map of recent writes. The serial
+Only the last was built. Workers resolve slices of up to about 128 operations against the store and a map of recent writes. The serial
 step looks each key up in that map once more, and resolves again only if the document has moved on. One rule makes this
 safe: a slice is valid while the catalog is the one that it was validated against, and nothing newer than the store's
 position at its lookups has been evicted from the map. Otherwise it is prepared again. The same path serves a catalog
@@ -63,7 +63,6 @@ documents and beyond. A scan for changes only passed about 1.8 million ids per s
 
 ## The ceiling
 
-CEILING
 
 ## Bugs and wrong guesses
 

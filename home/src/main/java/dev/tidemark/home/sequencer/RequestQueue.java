@@ -10,8 +10,8 @@ import java.util.function.Consumer;
  * a large one. Confined to the event loop.
  */
 final class RequestQueue {
-    private static final int MAX_SLICE_OPERATION_COUNT = 64;
-    private static final int MAX_SLICE_BYTES = 128 << 10;
+    private static final int MAX_TURN_OPERATION_COUNT = 128;
+    private static final int MAX_TURN_BYTES = 256 << 10;
 
     private final Deque<PendingRequest> requests = new ArrayDeque<>();
     private final long timeoutNanos;
@@ -38,17 +38,18 @@ final class RequestQueue {
         roundOperationCount += getTurnOperationCount(request);
     }
 
-    /** Takes the operations of the next slice; none if every request has timed out. */
+    /** Takes whole turns for the next slice; none if every request has timed out. */
     Deque<Item> takeSlice(long nanoTime) {
         Deque<Item> items = new ArrayDeque<>();
-        int sliceBytes = 0;
-        while (!requests.isEmpty() && hasRoom(items, sliceBytes)) {
+        long sliceBytes = 0;
+        while (!requests.isEmpty() && items.size() < MAX_TURN_OPERATION_COUNT / 2 && sliceBytes < MAX_TURN_BYTES / 2) {
             PendingRequest request = requests.removeFirst();
             roundOperationCount -= getTurnOperationCount(request);
             while (request.getUntakenCount() > 0 && nanoTime - request.getArrivalNanos() > timeoutNanos) {
                 onTimeout.accept(request.takeItem());
             }
-            while (request.getUntakenCount() > 0 && hasRoom(items, sliceBytes)) {
+            long byteLimit = sliceBytes + MAX_TURN_BYTES;
+            for (int count = getTurnOperationCount(request); count > 0 && sliceBytes < byteLimit; count--) {
                 items.addLast(request.takeItem());
                 sliceBytes += items.getLast().getOperation().body().length;
             }
@@ -59,11 +60,7 @@ final class RequestQueue {
         return items;
     }
 
-    private static boolean hasRoom(Deque<Item> items, int sliceBytes) {
-        return items.size() < MAX_SLICE_OPERATION_COUNT && sliceBytes < MAX_SLICE_BYTES;
-    }
-
     private static int getTurnOperationCount(PendingRequest request) {
-        return Math.min(request.getUntakenCount(), MAX_SLICE_OPERATION_COUNT);
+        return Math.min(request.getUntakenCount(), MAX_TURN_OPERATION_COUNT);
     }
 }
