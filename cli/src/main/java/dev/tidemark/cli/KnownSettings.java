@@ -7,6 +7,7 @@ import dev.tidemark.gateway.GatewaySettings;
 import dev.tidemark.home.HomeSettings;
 import dev.tidemark.home.consensus.ConsensusSettings;
 import dev.tidemark.index.IndexSettings;
+import dev.tidemark.index.search.SearchSettings;
 import dev.tidemark.transport.TransportSettings;
 import java.util.List;
 
@@ -17,6 +18,7 @@ final class KnownSettings {
             TransportSettings.class,
             ChannelSettings.class,
             IndexSettings.class,
+            SearchSettings.class,
             GatewaySettings.class,
             HomeSettings.class,
             ConsensusSettings.class));

@@ -130,6 +130,15 @@ public final class JsonObjectReader {
                 .toList();
     }
 
+    /** Returns the one key that was not read, which is the caller's {@code meaning}, such as a field name. */
+    public String getOnlyUnreadKey(String meaning) {
+        List<String> keys = listUnreadKeys();
+        if (keys.size() != 1) {
+            throw createError("needs one " + meaning + " and supports no other key, got " + keys);
+        }
+        return keys.getFirst();
+    }
+
     public void rejectUnreadKeys() {
         if (readKeys.size() < object.size()) {
             throw createError("does not support " + listUnreadKeys());

@@ -15,7 +15,9 @@ import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.read.RegionReadExecutor;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.gateway.region.ReadProtocol;
+import dev.tidemark.gateway.region.ReadRoutes;
 import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.gateway.verify.VerifyRoutes;
 import dev.tidemark.gateway.write.WriteRoutes;
 import dev.tidemark.transport.RoleContext;
@@ -43,6 +45,7 @@ public final class GatewayRole implements AutoCloseable {
         HomeCalls homeCalls = new HomeCalls(home, context.settings().get(GatewaySettings.WRITE_TIMEOUT));
         // The first match wins: the most frequent routes come first, and GET /metrics precedes GET /{index}.
         List<Route> routes = new ArrayList<>();
+        routes.addAll(new ReadRoutes(new ReadOperations(context, reader), protocol).listRoutes());
         routes.addAll(new WriteRoutes(context, home, waiter, workers).listRoutes());
         routes.addAll(new ClusterRoutes(context, home, reader, workers).listRoutes());
         routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol).listRoutes());

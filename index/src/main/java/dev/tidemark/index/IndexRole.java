@@ -12,6 +12,7 @@ import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.search.ShardSearchService;
 import dev.tidemark.index.verify.ReplicaVerifyService;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
@@ -37,6 +38,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private final List<ExecutorService> pools = new ArrayList<>();
     private final ReplicaManager replicas;
     private final ReplicaVerifyService verifyService;
+    private final ShardSearchService searchService;
 
     private IndexRole(RoleContext context, Path directory) throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
@@ -56,6 +58,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         replicas = new ReplicaManager(
                 services, storage.listShards(), listener -> RelayRegionLink.start(context, listener));
         verifyService = new ReplicaVerifyService(context, replicas, executors.disk());
+        searchService = ShardSearchService.start(context, this);
         Gauge.builder("tidemark.index.replicas", replicas, ReplicaManager::getReplicaCount)
                 .register(context.metrics());
     }
@@ -84,6 +87,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     /** Waits briefly for running tasks. Nothing needs flushing: a restart replays from the last commit. */
     @Override
     public void close() {
+        searchService.close();
         verifyService.close();
         replicas.closeReplicas()
                 .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)

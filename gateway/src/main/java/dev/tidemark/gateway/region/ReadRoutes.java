@@ -1,0 +1,99 @@
+package dev.tidemark.gateway.region;
+
+import dev.tidemark.gateway.http.Access;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.search.ReadOperations;
+import dev.tidemark.gateway.search.ReadResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints that search and get documents. {@link ReadOperations} checks their parameters and bodies. */
+public final class ReadRoutes {
+    /** An estimate of the heap that the parsed form of a body needs, per byte. */
+    private static final long PARSED_BYTES_PER_BYTE = 8;
+
+    private interface BodyRead {
+        CompletableFuture<ReadResponse> executeRead(
+                @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand);
+    }
+
+    private interface DocumentRead {
+        CompletableFuture<ReadResponse> executeRead(
+                String indexName, String id, Map<String, String> parameters, FreshnessDemand demand);
+    }
+
+    private final ReadOperations operations;
+    private final ReadProtocol protocol;
+
+    public ReadRoutes(ReadOperations operations, ReadProtocol protocol) {
+        this.operations = operations;
+        this.protocol = protocol;
+    }
+
+    public List<Route> listRoutes() {
+        List<Route> routes = new ArrayList<>();
+        for (String prefix : List.of("GET|POST /{index}/", "GET|POST /")) {
+            routes.add(createBodyRoute(prefix + "_search", operations::search));
+            routes.add(createBodyRoute(prefix + "_count", operations::count));
+            routes.add(createBodyRoute(prefix + "_mget", operations::multiGet));
+            routes.add(createBodyRoute(prefix + "_msearch", operations::multiSearch));
+        }
+        routes.add(createDocumentRoute("GET|HEAD /{index}/_doc/{id}", operations::getDocument));
+        routes.add(createDocumentRoute("GET|HEAD /{index}/_source/{id}", operations::getSource));
+        return routes;
+    }
+
+    private Route createBodyRoute(String signature, BodyRead read) {
+        return Route.of(signature, Access.READ, Route.CHECKED_BY_HANDLER, request -> {
+                    request.reserveMemory(request.getBody().length * PARSED_BYTES_PER_BYTE);
+                    return formatResponse(
+                            request,
+                            read.executeRead(
+                                    request.findIndexName(),
+                                    selectParameters(request),
+                                    request.getBody(),
+                                    protocol.parseDemand(request)));
+                })
+                .withBody();
+    }
+
+    private Route createDocumentRoute(String signature, DocumentRead read) {
+        return Route.of(
+                signature,
+                Access.READ,
+                Route.CHECKED_BY_HANDLER,
+                request -> formatResponse(
+                        request,
+                        read.executeRead(
+                                request.getIndexName(),
+                                request.getPathVariable("{id}"),
+                                selectParameters(request),
+                                protocol.parseDemand(request))));
+    }
+
+    private static Map<String, String> selectParameters(RestRequest request) {
+        if (request.getParameters().isEmpty()) {
+            return Map.of();
+        }
+        Map<String, String> parameters = new HashMap<>(request.getParameters());
+        parameters.keySet().removeAll(Route.COMMON_PARAMETERS);
+        parameters.keySet().removeAll(ReadProtocol.FRESHNESS_PARAMETERS);
+        return parameters;
+    }
+
+    private static CompletableFuture<RestResponse> formatResponse(
+            RestRequest request, CompletableFuture<ReadResponse> read) {
+        return request.cancelOnDisconnect(read)
+                .thenApply(response -> ReadProtocol.addHeaders(
+                        RestResponse.ofJson(response.status(), response.body()),
+                        response.point(),
+                        response.generation()));
+    }
+}

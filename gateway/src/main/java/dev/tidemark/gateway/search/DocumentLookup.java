@@ -1,0 +1,95 @@
+package dev.tidemark.gateway.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.index.search.JsonOutput;
+import dev.tidemark.index.search.ShardGetRequest;
+import dev.tidemark.index.search.SourceFilter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The documents of a get or an {@code _mget}, as of one read point. */
+final class DocumentLookup {
+    /** One requested document. */
+    record Item(String indexName, String id, SourceFilter source) {}
+
+    private record DocumentKey(long indexId, String id) {}
+
+    private final ReadSession session;
+    private final Map<DocumentKey, Put> documents = new HashMap<>();
+
+    private DocumentLookup(ReadSession session) {
+        this.session = session;
+    }
+
+    /** Looks up the items whose index exists. */
+    static CompletableFuture<DocumentLookup> lookUpDocuments(ReadSession session, List<Item> items) {
+        Map<ShardId, List<String>> idsByShard = new LinkedHashMap<>();
+        for (Item item : items) {
+            session.getCatalog().findIndex(item.indexName()).ifPresent(index -> {
+                Generation generation = session.getActiveGeneration(index);
+                int shardNumber = HashRange.findShard(
+                        HashRange.hashId(item.id()), generation.layout().shardCount());
+                idsByShard
+                        .computeIfAbsent(
+                                new ShardId(index.id(), generation.number(), shardNumber), _ -> new ArrayList<>())
+                        .add(item.id());
+            });
+        }
+        return session.scatter(
+                        List.copyOf(idsByShard.keySet()),
+                        shards -> new ShardGetRequest(
+                                session.getWatermark(),
+                                shards.stream()
+                                        .map(shard -> new ShardGetRequest.ShardIds(
+                                                shard, idsByShard.getOrDefault(shard, List.of())))
+                                        .toList()))
+                .thenApply(responses -> {
+                    DocumentLookup lookup = new DocumentLookup(session);
+                    responses.forEach(node -> node.response()
+                            .documents()
+                            .forEach(document -> lookup.documents.put(
+                                    new DocumentKey(document.indexId(), document.id()), document)));
+                    return lookup;
+                });
+    }
+
+    /** Returns the item's document, or null; throws the API's 404 if its index does not exist. */
+    @Nullable
+    Put findDocument(Item item) {
+        IndexMetadata index = session.getCatalog().getIndex(item.indexName());
+        return documents.get(new DocumentKey(index.id(), item.id()));
+    }
+
+    /** Writes the properties of the item's result. */
+    void writeItem(Item item, JsonOutput output) {
+        JsonGenerator generator = output.getGenerator();
+        generator.writeStringProperty("_index", item.indexName()).writeStringProperty("_id", item.id());
+        if (session.getCatalog().findIndex(item.indexName()).isEmpty()) {
+            ResponseWriter.writeError(ApiException.indexNotFound(item.indexName()), generator);
+            return;
+        }
+        Put document = findDocument(item);
+        if (document == null) {
+            generator.writeBooleanProperty("found", false);
+            return;
+        }
+        generator
+                .writeNumberProperty("_version", document.version())
+                .writeNumberProperty("_seq_no", document.seqNo())
+                .writeNumberProperty("_primary_term", 1)
+                .writeBooleanProperty("found", true);
+        item.source().writeSource(document.source(), output);
+    }
+}

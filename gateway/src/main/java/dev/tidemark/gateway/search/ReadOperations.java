@@ -1,0 +1,173 @@
+package dev.tidemark.gateway.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.read.ReadResult;
+import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.gateway.search.DocumentLookup.Item;
+import dev.tidemark.gateway.search.SearchOperation.Search;
+import dev.tidemark.index.search.SearchCancellation;
+import dev.tidemark.index.search.SearchLimits;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read endpoints. Thread-safe and non-blocking. An error that occurs at a read point is a response; a malformed
+ * request, or the lack of a read point, fails the future with an {@link ApiException}. Cancelling the future stops the
+ * work on the index nodes.
+ */
+public final class ReadOperations {
+    private final RoleContext context;
+    private final RegionReader regionReader;
+    private final SearchLimits limits;
+
+    /** A parsed request: the index whose generation it reports, and one attempt of it. */
+    private record Read(
+            String indexName, BiFunction<ReadTask, ReadSession, CompletableFuture<ResponseWriter>> attempt) {}
+
+    public ReadOperations(RoleContext context, RegionReader regionReader) {
+        this.context = context;
+        this.regionReader = regionReader;
+        this.limits = SearchLimits.readLimits(context.settings());
+    }
+
+    public CompletableFuture<ReadResponse> search(
+            @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
+        return executeRead(demand, () -> createSearchRead(ReadRequests.parseSearch(indexName, parameters, body)));
+    }
+
+    public CompletableFuture<ReadResponse> count(
+            @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
+        return executeRead(demand, () -> createSearchRead(ReadRequests.parseCount(indexName, parameters, body)));
+    }
+
+    public CompletableFuture<ReadResponse> multiSearch(
+            @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
+        return executeRead(demand, () -> {
+            List<Search> searches = ReadRequests.parseMultiSearch(indexName, parameters, body);
+            return new Read(
+                    searches.getFirst().indexName(),
+                    (task, session) -> new MultiSearchOperation(searches, task, session, limits).executeSearches());
+        });
+    }
+
+    public CompletableFuture<ReadResponse> multiGet(
+            @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
+        return executeRead(demand, () -> {
+            List<Item> items = ReadRequests.parseMultiGet(indexName, parameters, body);
+            return createLookupRead(
+                    items,
+                    lookup -> ResponseWriter.createObjectWriter(
+                            200, items.getFirst().indexName(), 0, output -> {
+                                output.getGenerator().writeArrayPropertyStart("docs");
+                                for (Item item : items) {
+                                    output.getGenerator().writeStartObject();
+                                    lookup.writeItem(item, output);
+                                    output.getGenerator().writeEndObject();
+                                }
+                                output.getGenerator().writeEndArray();
+                            }));
+        });
+    }
+
+    public CompletableFuture<ReadResponse> getDocument(
+            String indexName, String id, Map<String, String> parameters, FreshnessDemand demand) {
+        return executeRead(demand, () -> {
+            Item item = new Item(indexName, id, ReadRequests.parseGetParameters(parameters));
+            return createLookupRead(List.of(item), lookup -> {
+                Put document = lookup.findDocument(item);
+                return ResponseWriter.createObjectWriter(
+                        document == null ? 404 : 200,
+                        indexName,
+                        document == null ? 0 : document.source().length,
+                        output -> lookup.writeItem(item, output));
+            });
+        });
+    }
+
+    /** Returns the bare source, so only the headers report the read point. */
+    public CompletableFuture<ReadResponse> getSource(
+            String indexName, String id, Map<String, String> parameters, FreshnessDemand demand) {
+        return executeRead(demand, () -> {
+            Item item = new Item(indexName, id, ReadRequests.parseGetParameters(parameters));
+            if (!item.source().enabled()) {
+                throw new ApiException(
+                        400,
+                        "action_request_validation_exception",
+                        "[_source] cannot be false when the source is fetched");
+            }
+            return createLookupRead(List.of(item), lookup -> {
+                Put document = lookup.findDocument(item);
+                if (document == null) {
+                    throw new ApiException(
+                            404,
+                            "resource_not_found_exception",
+                            "document [" + id + "] not found in [" + indexName + "]");
+                }
+                return point -> new ReadResponse(
+                        200,
+                        item.source().filterSource(document.source()),
+                        point,
+                        ResponseWriter.findGeneration(point, indexName));
+            });
+        });
+    }
+
+    private Read createSearchRead(Search search) {
+        return new Read(
+                search.indexName(),
+                (task, session) ->
+                        new SearchOperation(search, task, session, limits, new AtomicLong()).executeSearch(false));
+    }
+
+    private static Read createLookupRead(List<Item> items, Function<DocumentLookup, ResponseWriter> renderer) {
+        return new Read(
+                items.getFirst().indexName(),
+                (_, session) -> DocumentLookup.lookUpDocuments(session, items).thenApply(renderer));
+    }
+
+    private CompletableFuture<ReadResponse> executeRead(FreshnessDemand demand, Supplier<Read> parser) {
+        ReadTask task = new ReadTask(context.loop());
+        Read read;
+        try {
+            read = parser.get();
+        } catch (ApiException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        CompletableFuture<ReadResult<ResponseWriter>> result = regionReader.read(
+                demand,
+                session -> CompletableFuture.completedFuture(session)
+                        .thenCompose(_ -> read.attempt().apply(task, session)));
+        CompletableFuture<ReadResponse> response = result.thenApply(outcome -> switch (outcome) {
+            case ReadResult.Success<ResponseWriter> success -> success.value().writeResponse(success.point());
+            case ReadResult.Failure<ResponseWriter> failure ->
+                ResponseWriter.createErrorWriter(read.indexName(), failure.error())
+                        .writeResponse(failure.point());
+        });
+        response.whenComplete((_, _) -> {
+            if (response.isCancelled() && result.cancel(false)) {
+                cancelTask(task);
+            }
+        });
+        return response;
+    }
+
+    private void cancelTask(ReadTask task) {
+        task.cancel();
+        for (String node : context.getTopology().listNodes(context.node().region(), Role.INDEX)) {
+            context.endpoint().send(new Address(node, Role.INDEX), Lane.CONTROL, new SearchCancellation(task.getId()));
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package dev.tidemark.gateway.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.gateway.search.DocumentLookup.Item;
+import dev.tidemark.gateway.search.SearchOperation.Search;
+import dev.tidemark.gateway.search.SearchOperation.Shape;
+import dev.tidemark.index.search.SourceFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Parses the read endpoints' URL parameters and bodies, as far as that needs no mapping. */
+final class ReadRequests {
+    private static final int MAX_SEARCH_COUNT = 256;
+    private static final int MAX_DOCUMENT_COUNT = 10_000;
+
+    private ReadRequests() {}
+
+    static Search parseSearch(@Nullable String indexName, Map<String, String> urlParameters, byte[] bytes) {
+        ReadParameters parameters = new ReadParameters(urlParameters);
+        ObjectNode body = ReadParameters.parseBody(bytes, 0, bytes.length);
+        parameters.mergeIntoSearchBody(body);
+        parameters.readNeutralParameters();
+        Search search = createSearch(indexName, body, Shape.SEARCH, parameters);
+        parameters.reader.rejectUnreadKeys();
+        return search;
+    }
+
+    private static Search createSearch(
+            @Nullable String indexName, ObjectNode body, Shape shape, ReadParameters parameters) {
+        boolean totalAsInteger = parameters.getFlag("rest_total_hits_as_int");
+        if (totalAsInteger && !body.has("track_total_hits")) {
+            body.put("track_total_hits", true);
+        }
+        return new Search(
+                ReadParameters.requireSingleIndex(indexName),
+                body,
+                shape,
+                parameters.getFlag("typed_keys"),
+                totalAsInteger);
+    }
+
+    static Search parseCount(@Nullable String indexName, Map<String, String> urlParameters, byte[] bytes) {
+        ReadParameters parameters = new ReadParameters(urlParameters);
+        parameters.readNeutralParameters();
+        parameters.reader.rejectUnreadKeys();
+        ObjectNode body = ReadParameters.parseBody(bytes, 0, bytes.length);
+        JsonObjectReader reader = new JsonObjectReader(body, "count", "parsing_exception");
+        reader.findNode("query");
+        reader.rejectUnreadKeys();
+        return new Search(
+                ReadParameters.requireSingleIndex(indexName),
+                body.put("size", 0).put("track_total_hits", true),
+                Shape.COUNT,
+                false,
+                false);
+    }
+
+    /** Parses pairs of lines: a header, which may be empty, and a search body. */
+    static List<Search> parseMultiSearch(
+            @Nullable String defaultIndex, Map<String, String> urlParameters, byte[] bytes) {
+        ReadParameters parameters = new ReadParameters(urlParameters);
+        parameters.readNeutralParameters();
+        if (bytes.length > 0 && bytes[bytes.length - 1] != '\n') {
+            throw ApiException.illegalArgument("the _msearch body must end with a newline");
+        }
+        List<Search> searches = new ArrayList<>();
+        ReadParameters header = null;
+        for (int start = 0, end = 0; end < bytes.length; end++) {
+            if (bytes[end] != '\n') {
+                continue;
+            }
+            ObjectNode line = ReadParameters.parseBody(bytes, start, end - start);
+            start = end + 1;
+            if (header == null) {
+                header = new ReadParameters(line);
+            } else {
+                searches.add(
+                        createSearch(parseHeader(header, defaultIndex), line, Shape.MULTI_SEARCH_ITEM, parameters));
+                header = null;
+                checkItemCount(searches, MAX_SEARCH_COUNT, "searches");
+            }
+        }
+        if (header != null && !header.reader.listUnreadKeys().isEmpty()) {
+            throw ApiException.illegalArgument("the last header of the _msearch body has no search");
+        }
+        checkItemCount(searches, MAX_SEARCH_COUNT, "searches");
+        parameters.reader.rejectUnreadKeys();
+        return searches;
+    }
+
+    private static @Nullable String parseHeader(ReadParameters header, @Nullable String defaultIndex) {
+        List<String> indexNames = header.reader.listStrings("index");
+        header.readNeutralParameters();
+        header.reader.rejectUnreadKeys();
+        return indexNames.isEmpty() ? defaultIndex : String.join(",", indexNames);
+    }
+
+    static SourceFilter parseGetParameters(Map<String, String> urlParameters) {
+        ReadParameters parameters = new ReadParameters(urlParameters);
+        SourceFilter filter = Objects.requireNonNullElse(parameters.findSourceFilter(), SourceFilter.ALL);
+        parameters.reader.getChoice("realtime", "false");
+        parameters.reader.getChoice("refresh", "false");
+        parameters.reader.rejectUnreadKeys();
+        return filter;
+    }
+
+    static List<Item> parseMultiGet(@Nullable String defaultIndex, Map<String, String> urlParameters, byte[] bytes) {
+        SourceFilter defaultFilter = parseGetParameters(urlParameters);
+        JsonObjectReader body =
+                new JsonObjectReader(ReadParameters.parseBody(bytes, 0, bytes.length), "mget", "parsing_exception");
+        List<Item> items = new ArrayList<>();
+        for (JsonNode json : body.listNodes("docs")) {
+            JsonObjectReader document = new JsonObjectReader(json, "docs", "parse_exception");
+            String indexName = document.findString("_index");
+            items.add(createItem(
+                    indexName == null ? defaultIndex : indexName,
+                    document.findString("_id"),
+                    SourceFilter.parseFilter(document, defaultFilter)));
+            document.rejectUnreadKeys();
+        }
+        body.listStrings("ids").forEach(id -> items.add(createItem(defaultIndex, id, defaultFilter)));
+        body.rejectUnreadKeys();
+        checkItemCount(items, MAX_DOCUMENT_COUNT, "documents");
+        return items;
+    }
+
+    private static Item createItem(@Nullable String indexName, @Nullable String id, SourceFilter filter) {
+        if (indexName == null || id == null) {
+            throw new ApiException(
+                    400, "action_request_validation_exception", "each document of _mget needs [_index] and [_id]");
+        }
+        return new Item(indexName, id, filter);
+    }
+
+    private static void checkItemCount(List<?> items, int maxCount, String itemName) {
+        if (items.isEmpty() || items.size() > maxCount) {
+            throw new ApiException(
+                    400,
+                    "action_request_validation_exception",
+                    "the request must have 1 to " + maxCount + " " + itemName);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tidemark.gateway.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.gateway.read.ReadPoint;
+import dev.tidemark.index.search.JsonOutput;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The result of a read, rendered once the read point's freshness is known. */
+interface ResponseWriter {
+    ReadResponse writeResponse(ReadPoint point);
+
+    /** Returns a writer of a JSON object with the properties of {@code content}, followed by {@code _replication}. */
+    static ResponseWriter createObjectWriter(
+            int status, @Nullable String indexName, int expectedSize, Consumer<JsonOutput> content) {
+        return point -> {
+            int generation = findGeneration(point, indexName);
+            byte[] body = JsonOutput.writeObject(expectedSize + 512, output -> {
+                content.accept(output);
+                writeReplication(point, generation, output.getGenerator());
+            });
+            return new ReadResponse(status, body, point, generation);
+        };
+    }
+
+    static ResponseWriter createErrorWriter(@Nullable String indexName, ApiException error) {
+        return createObjectWriter(error.getStatus(), indexName, 0, output -> {
+            writeError(error, output.getGenerator());
+            output.getGenerator().writeNumberProperty("status", error.getStatus());
+        });
+    }
+
+    static void writeError(ApiException error, JsonGenerator generator) {
+        generator
+                .writeObjectPropertyStart("error")
+                .writeArrayPropertyStart("root_cause")
+                .writeStartObject();
+        generator.writeStringProperty("type", error.getType()).writeStringProperty("reason", error.getReason());
+        generator.writeEndObject().writeEndArray();
+        generator.writeStringProperty("type", error.getType()).writeStringProperty("reason", error.getReason());
+        generator.writeEndObject();
+    }
+
+    static int findGeneration(ReadPoint point, @Nullable String indexName) {
+        return indexName == null
+                ? 0
+                : point.catalog()
+                        .findIndex(indexName)
+                        .map(index -> index.getActiveGeneration(point.region()).number())
+                        .orElse(0);
+    }
+
+    private static void writeReplication(ReadPoint point, int generation, JsonGenerator generator) {
+        generator
+                .writeObjectPropertyStart("_replication")
+                .writeStringProperty("region", point.region())
+                .writeNumberProperty("watermark", point.tick().seqNo())
+                .writeNumberProperty("generation", generation)
+                .writeName("lag_ms");
+        Long lagMs = point.lagMs();
+        if (lagMs == null) {
+            generator.writeNull();
+        } else {
+            generator.writeNumber(lagMs);
+        }
+        generator.writeBooleanProperty("stale", point.stale()).writeEndObject();
+    }
+}

@@ -1,0 +1,272 @@
+package dev.tidemark.index.search;
+
+import static dev.tidemark.index.search.ShardReadException.readShard;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.index.ShardView;
+import dev.tidemark.index.search.ShardSearchResponse.Hit;
+import dev.tidemark.index.search.aggregation.AggregationCollector;
+import dev.tidemark.index.search.query.QueryParser;
+import dev.tidemark.index.search.sort.HitOrder;
+import dev.tidemark.index.search.sort.SortParser;
+import dev.tidemark.index.search.sort.TopHitsCollector;
+import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** One execution of a search, on one thread, over all the shards of it that this node answers for. */
+final class NodeSearch {
+    /** Standard deviations of margin around this node's expected share of the merged hits. */
+    private static final double SHARE_MARGIN = 3.5;
+
+    /** A competitive filter costs a new weight and a points traversal, so it is built only after this many hits. */
+    private static final int HITS_PER_NARROWING = 4096;
+
+    private final ShardSearchRequest request;
+    private final SearchLimits limits;
+    private final SearchDeadline deadline;
+    private final Schema schema;
+    private final SearchDefinition search;
+    private final List<Segment> segments = new ArrayList<>();
+
+    /** The ratio of the index's documents that are in these shards. */
+    private final double share;
+
+    private long lastNarrowingHitCount;
+
+    private record RankedSegment(int index, @Nullable Object bestValue) {}
+
+    NodeSearch(ShardSearchRequest request, List<ShardView> views, SearchLimits limits, SearchDeadline deadline) {
+        this.request = request;
+        this.limits = limits;
+        this.deadline = deadline;
+        schema = Schema.of(views.getFirst().getLayout());
+        search = SearchDefinition.parseSearch(Json.MAPPER.readTree(request.body()), schema, limits);
+        share = (double) views.size() / views.getFirst().getLayout().shardCount();
+        for (ShardView view : views) {
+            for (LeafReaderContext leaf : view.getSearcher().getLeafContexts()) {
+                segments.add(new Segment(view, leaf));
+            }
+        }
+    }
+
+    ShardSearchResponse executeSearch() {
+        deadline.lowerTimeout(search.timeout());
+        deadline.throwIfExpired();
+        try {
+            QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis());
+            Query query = parser.parseQuery(search.query());
+            Query hitQuery =
+                    search.postFilter() == null ? query : addFilter(query, parser.parseQuery(search.postFilter()));
+            return executeQueries(
+                    query, hitQuery, new SortParser(schema).parseOrder(search.sort(), search.searchAfter()));
+        } catch (IndexSearcher.TooManyClauses e) {
+            throw new ApiException(
+                    400,
+                    "too_many_clauses",
+                    "the query has more clauses than [limits.max_clause_count] of " + limits.maxClauseCount());
+        }
+    }
+
+    private ShardSearchResponse executeQueries(Query query, Query hitQuery, HitOrder order) {
+        AggregationCollector aggregations =
+                new AggregationCollector(search.aggregations(), limits.maxCollectedBuckets());
+        if (!search.aggregations().isEmpty()) {
+            // A pass of its own needs no scores, and leaves the pass for the hits free to prune.
+            Weights weights = new Weights(query, ScoreMode.COMPLETE_NO_SCORES);
+            for (Segment segment : segments) {
+                readShard(segment.view().getShard(), () -> {
+                    segment.collectMatches(
+                            weights.getWeight(segment),
+                            aggregations.createLeafCollector(segment.leaf().reader()),
+                            deadline);
+                    return segment;
+                });
+            }
+        }
+        boolean counted = !search.aggregations().isEmpty() && search.postFilter() == null;
+        int capacity = search.size() == 0 ? 0 : search.from() + search.size();
+        TopHitsCollector hits = new TopHitsCollector(
+                order,
+                capacity,
+                counted ? SearchDefinition.NO_HIT_COUNT : computeHitCountLimit(),
+                search.trackScores());
+        collectHits(hitQuery, hits);
+        return new ShardSearchResponse(
+                counted ? aggregations.getHitCount() : hits.getHitCount(),
+                counted || !hits.isCountComplete(),
+                hits.getMaxScore(),
+                renderHits(hits.listCandidates(), order),
+                aggregations.exportPartials(share == 1, request.exhaustive()));
+    }
+
+    private long computeHitCountLimit() {
+        long limit = search.hitCountLimit();
+        return limit <= 0 || limit == SearchDefinition.EXACT_HIT_COUNT ? limit : estimateShare(limit, SHARE_MARGIN);
+    }
+
+    /**
+     * Bounds how many of the first {@code hitCount} merged hits are this node's: from above for a positive {@code
+     * margin}, else from below. Ids are hashed to shards, so the number is binomial.
+     */
+    private long estimateShare(long hitCount, double margin) {
+        if (share == 1) {
+            return hitCount;
+        }
+        if (request.exhaustive()) {
+            return margin > 0 ? hitCount : 0;
+        }
+        double deviation = Math.sqrt(hitCount * share * (1 - share));
+        return Math.clamp(Math.round(hitCount * share + margin * deviation + Math.signum(margin)), 0, hitCount);
+    }
+
+    private void collectHits(Query query, TopHitsCollector hits) {
+        List<RankedSegment> ranking = new ArrayList<>(segments.size());
+        for (int i = 0; i < segments.size(); i++) {
+            Segment segment = segments.get(i);
+            if (segment.leaf().reader().numDocs() > 0) {
+                ranking.add(new RankedSegment(
+                        i,
+                        readShard(
+                                segment.view().getShard(),
+                                () -> hits.readBestValue(segment.leaf().reader()))));
+            }
+        }
+        ranking.sort((left, right) -> hits.compareBestValues(left.bestValue(), right.bestValue()));
+        Weights weights = new Weights(query, hits.getScoreMode());
+        for (RankedSegment ranked : ranking) {
+            boolean competitive = hits.isCompetitive(ranked.bestValue());
+            if (competitive || !hits.isCountComplete()) {
+                readShard(segments.get(ranked.index()).view().getShard(), () -> {
+                    collectSegment(ranked.index(), competitive, weights, hits);
+                    return ranked;
+                });
+            }
+        }
+    }
+
+    private void collectSegment(int segmentIndex, boolean competitive, Weights weights, TopHitsCollector hits)
+            throws IOException {
+        Segment segment = segments.get(segmentIndex);
+        Weight weight = weights.getWeight(segment);
+        int knownCount = competitive ? -1 : weight.count(segment.leaf());
+        if (knownCount >= 0) {
+            hits.addHitCount(knownCount);
+            return;
+        }
+        LeafCollector collector = hits.createLeafCollector(segment.leaf().reader(), segmentIndex, competitive);
+        segment.collectMatches(weight, collector, deadline, () -> {
+            Query filter = hits.getHitCount() - lastNarrowingHitCount < HITS_PER_NARROWING
+                    ? null
+                    : hits.createCompetitiveFilter();
+            if (filter == null) {
+                return null;
+            }
+            lastNarrowingHitCount = hits.getHitCount();
+            weights.setFilter(filter);
+            return weights.getWeight(segment);
+        });
+    }
+
+    private List<Hit> renderHits(List<Candidate> candidates, HitOrder order) {
+        long firstRendered = estimateShare(search.from(), -SHARE_MARGIN);
+        long renderedEnd = estimateShare((long) search.from() + search.size(), SHARE_MARGIN);
+        List<Hit> hits = new ArrayList<>(candidates.size());
+        StoredDocuments[] documents = new StoredDocuments[segments.size()];
+        long byteCount = 0;
+        for (Candidate candidate : candidates) {
+            byte[] json = null;
+            if (hits.size() >= firstRendered && hits.size() < renderedEnd) {
+                Segment segment = segments.get(candidate.segmentIndex());
+                if (documents[candidate.segmentIndex()] == null) {
+                    documents[candidate.segmentIndex()] =
+                            new StoredDocuments(segment.leaf().reader());
+                }
+                Put document = readShard(
+                        segment.view().getShard(),
+                        () -> documents[candidate.segmentIndex()].readPut(
+                                candidate.docId(), segment.view().getShard().indexId()));
+                json = JsonOutput.writeObject(
+                        document.source().length + 256, output -> writeHit(candidate, document, order, output));
+                byteCount += json.length;
+                limits.checkFetchBytes(byteCount);
+                deadline.throwIfExpired();
+            }
+            hits.add(new Hit(order.encodeKey(candidate.values()), json));
+        }
+        return hits;
+    }
+
+    private void writeHit(Candidate candidate, Put document, HitOrder order, JsonOutput output) {
+        JsonGenerator generator = output.getGenerator();
+        generator.writeStringProperty("_index", request.indexName()).writeStringProperty("_id", document.id());
+        if (search.hitFields().version()) {
+            generator.writeNumberProperty("_version", document.version());
+        }
+        if (search.hitFields().seqNo()) {
+            generator.writeNumberProperty("_seq_no", document.seqNo()).writeNumberProperty("_primary_term", 1);
+        }
+        if (Float.isNaN(candidate.score())) {
+            generator.writeNullProperty("_score");
+        } else {
+            generator.writeNumberProperty("_score", candidate.score());
+        }
+        search.hitFields().source().writeSource(document.source(), output);
+        order.writeSortValues(candidate.values(), generator);
+    }
+
+    private static Query addFilter(Query query, Query filter) {
+        return new BooleanQuery.Builder()
+                .add(query, Occur.MUST)
+                .add(filter, Occur.FILTER)
+                .build();
+    }
+
+    /** The weights of one query, created per shard on first use. Scores depend only on the shard's own statistics. */
+    private static final class Weights {
+        private final Query query;
+        private final ScoreMode scoreMode;
+        private final IdentityHashMap<ShardView, Weight> weights = new IdentityHashMap<>(8);
+        private @Nullable Query filter;
+
+        Weights(Query query, ScoreMode scoreMode) {
+            this.query = query;
+            this.scoreMode = scoreMode;
+        }
+
+        void setFilter(Query competitiveFilter) {
+            filter = competitiveFilter;
+            weights.clear();
+        }
+
+        Weight getWeight(Segment segment) throws IOException {
+            Weight weight = weights.get(segment.view());
+            if (weight == null) {
+                IndexSearcher searcher = segment.view().getSearcher();
+                Query rewritten = searcher.rewrite(scoreMode.needsScores() ? query : new ConstantScoreQuery(query));
+                // The filter is rewritten apart, so that it does not count toward the clause limit.
+                weight = searcher.createWeight(
+                        filter == null ? rewritten : addFilter(rewritten, searcher.rewrite(filter)), scoreMode, 1);
+                weights.put(segment.view(), weight);
+            }
+            return weight;
+        }
+    }
+}

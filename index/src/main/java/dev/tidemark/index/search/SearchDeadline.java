@@ -1,0 +1,42 @@
+package dev.tidemark.index.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.runtime.EventLoop;
+import java.time.Duration;
+
+/** The timeout and the cancellation flag of one search. Only {@link #cancel} may be called from another thread. */
+final class SearchDeadline {
+    private final EventLoop clock;
+    private final long startNanos;
+    private Duration timeout;
+    private volatile boolean cancelled;
+
+    SearchDeadline(EventLoop clock, Duration timeout) {
+        this.clock = clock;
+        this.startNanos = clock.getNanoTime();
+        this.timeout = timeout;
+    }
+
+    void lowerTimeout(Duration requestedTimeout) {
+        if (requestedTimeout.compareTo(timeout) < 0) {
+            timeout = requestedTimeout;
+        }
+    }
+
+    void cancel() {
+        cancelled = true;
+    }
+
+    void throwIfExpired() {
+        if (cancelled) {
+            throw new ApiException(400, "task_cancelled_exception", "the search was cancelled");
+        }
+        if (clock.getNanoTime() - startNanos > timeout.toNanos()) {
+            throw new ApiException(
+                    504,
+                    "timeout_exception",
+                    "the search exceeded its timeout of " + timeout.toMillis()
+                            + " ms, and partial results are not returned");
+        }
+    }
+}

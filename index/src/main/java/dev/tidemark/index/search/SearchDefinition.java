@@ -1,0 +1,79 @@
+package dev.tidemark.index.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.config.Units;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.index.search.aggregation.Aggregation;
+import dev.tidemark.index.search.aggregation.AggregationParser;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The body of a search. Gateways and index nodes both parse it; only index nodes compile the queries and the sort.
+ *
+ * @param hitCountLimit hits are counted exactly up to this number; {@link #NO_HIT_COUNT} if they are not counted
+ */
+public record SearchDefinition(
+        @Nullable JsonNode query,
+        @Nullable JsonNode postFilter,
+        int from,
+        int size,
+        List<JsonNode> sort,
+        @Nullable JsonNode searchAfter,
+        long hitCountLimit,
+        boolean trackScores,
+        HitFields hitFields,
+        List<Aggregation> aggregations,
+        Duration timeout) {
+    public static final long NO_HIT_COUNT = -1;
+    public static final long EXACT_HIT_COUNT = Long.MAX_VALUE;
+    private static final int DEFAULT_HIT_COUNT_LIMIT = 10_000;
+
+    /** The optional properties of each hit. */
+    public record HitFields(SourceFilter source, boolean version, boolean seqNo) {}
+
+    public static SearchDefinition parseSearch(JsonNode body, Schema schema, SearchLimits limits) {
+        JsonObjectReader reader = new JsonObjectReader(body, "search", "parsing_exception");
+        String timeout = reader.getString("timeout", "-1");
+        SearchDefinition search;
+        try {
+            search = new SearchDefinition(
+                    reader.findNode("query"),
+                    reader.findNode("post_filter"),
+                    reader.getInt("from", 0, 0, Integer.MAX_VALUE),
+                    reader.getInt("size", 10, 0, Integer.MAX_VALUE),
+                    reader.listNodes("sort"),
+                    reader.findNode("search_after"),
+                    parseHitCountLimit(reader),
+                    reader.getBoolean("track_scores", false),
+                    new HitFields(
+                            SourceFilter.parseFilter(reader, SourceFilter.ALL),
+                            reader.getBoolean("version", false),
+                            reader.getBoolean("seq_no_primary_term", false)),
+                    new AggregationParser(schema, limits.maxNestingDepth()).parseAggregations(reader, 0),
+                    timeout.equals("-1") ? limits.timeout() : Units.parseDuration(timeout));
+        } catch (IllegalArgumentException e) {
+            throw ApiException.illegalArgument(String.valueOf(e.getMessage()));
+        }
+        reader.rejectUnreadKeys();
+        if ((long) search.from + search.size > limits.maxResultWindow()) {
+            throw ApiException.illegalArgument("from + size is " + ((long) search.from + search.size)
+                    + ", over [limits.max_result_window] of " + limits.maxResultWindow() + "; page with search_after");
+        }
+        if (search.searchAfter != null && search.from > 0) {
+            throw new ApiException(400, "search_exception", "[from] must be 0 when [search_after] is used");
+        }
+        return search;
+    }
+
+    private static long parseHitCountLimit(JsonObjectReader reader) {
+        return switch (reader.getString("track_total_hits", "")) {
+            case "true" -> EXACT_HIT_COUNT;
+            case "false" -> NO_HIT_COUNT;
+            default -> reader.getInt("track_total_hits", DEFAULT_HIT_COUNT_LIMIT, -1, Integer.MAX_VALUE);
+        };
+    }
+}

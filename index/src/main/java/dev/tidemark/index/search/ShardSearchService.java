@@ -1,0 +1,174 @@
+package dev.tidemark.index.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.index.ShardView;
+import dev.tidemark.index.ShardViews;
+import dev.tidemark.index.search.ShardGetRequest.FoundDocuments;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.apache.lucene.search.IndexSearcher;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers gateways' searches and document lookups on a bounded thread pool. Thread-safe. */
+public final class ShardSearchService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardSearchService.class);
+    private static final int CLOSE_TIMEOUT_SECONDS = 10;
+
+    private final RoleContext context;
+    private final ShardViews shardViews;
+    private final SearchLimits limits;
+    private final ThreadPoolExecutor pool;
+    private final Set<ActiveSearch> activeSearches = ConcurrentHashMap.newKeySet();
+    private final Timer executionTimer;
+    private final Counter rejectionCounter;
+
+    private record ActiveSearch(String gatewayNode, long searchId, SearchDeadline deadline) {}
+
+    private ShardSearchService(RoleContext context, ShardViews shardViews) {
+        this.context = context;
+        this.shardViews = shardViews;
+        limits = SearchLimits.readLimits(context.settings());
+        int configuredCount = context.settings().get(SearchSettings.THREAD_COUNT);
+        int threadCount =
+                configuredCount > 0 ? configuredCount : Runtime.getRuntime().availableProcessors();
+        pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(context.settings().get(SearchSettings.QUEUE_SIZE)),
+                Thread.ofPlatform().name("search-", 0).daemon().factory());
+        executionTimer = context.metrics().timer("tidemark.search.execution");
+        rejectionCounter = context.metrics().counter("tidemark.search.rejected");
+        Gauge.builder("tidemark.search.queue.size", pool.getQueue(), Collection::size)
+                .register(context.metrics());
+    }
+
+    public static ShardSearchService start(RoleContext context, ShardViews shardViews) {
+        ShardSearchService service = new ShardSearchService(context, shardViews);
+        IndexSearcher.setMaxClauseCount(service.limits.maxClauseCount());
+        context.endpoint().onRequest(ShardSearchRequest.class, Runnable::run, service::handleSearch);
+        context.endpoint().onRequest(ShardGetRequest.class, Runnable::run, (_, request) -> service.handleGet(request));
+        context.endpoint().onMessage(SearchCancellation.class, Runnable::run, service::handleCancellation);
+        return service;
+    }
+
+    private CompletableFuture<ShardSearchResponse> handleSearch(Address sender, ShardSearchRequest request) {
+        ActiveSearch search = new ActiveSearch(
+                sender.node(), request.searchId(), new SearchDeadline(context.loop(), limits.timeout()));
+        activeSearches.add(search);
+        return submitRead(
+                        request.watermark(),
+                        request.shards(),
+                        views -> new NodeSearch(request, views, limits, search.deadline()).executeSearch())
+                .whenComplete((_, _) -> activeSearches.remove(search));
+    }
+
+    private void handleCancellation(Address sender, SearchCancellation cancellation) {
+        for (ActiveSearch search : activeSearches) {
+            if (search.searchId() == cancellation.searchId()
+                    && search.gatewayNode().equals(sender.node())) {
+                search.deadline().cancel();
+            }
+        }
+    }
+
+    private CompletableFuture<FoundDocuments> handleGet(ShardGetRequest request) {
+        List<ShardId> shards =
+                request.lookups().stream().map(ShardGetRequest.ShardIds::shard).toList();
+        return submitRead(request.watermark(), shards, views -> {
+            List<Put> documents = new ArrayList<>();
+            long byteCount = 0;
+            for (int i = 0; i < views.size(); i++) {
+                ShardView view = views.get(i);
+                for (String id : request.lookups().get(i).ids()) {
+                    Put document = ShardReadException.readShard(
+                            view.getShard(),
+                            () -> StoredDocuments.findDocument(
+                                    view.getSearcher().getIndexReader(),
+                                    view.getShard().indexId(),
+                                    id));
+                    if (document != null) {
+                        documents.add(document);
+                        byteCount += document.source().length;
+                        limits.checkFetchBytes(byteCount);
+                    }
+                }
+            }
+            return new FoundDocuments(documents);
+        });
+    }
+
+    /** Acquires the views before queueing: the replicas release a tick soon after the read point has passed it. */
+    private <R> CompletableFuture<R> submitRead(
+            long watermark, List<ShardId> shards, Function<List<ShardView>, R> read) {
+        List<ShardView> views = new ArrayList<>(shards.size());
+        try {
+            for (ShardId shard : shards) {
+                views.add(shardViews
+                        .acquireView(shard, watermark)
+                        .orElseThrow(() -> new ApiException(
+                                ShardViews.TICK_NOT_HELD_STATUS,
+                                "tick_not_held_exception",
+                                "shard [" + shard + "] has no reader at seq_no " + watermark)));
+            }
+            return CompletableFuture.supplyAsync(() -> executeRead(views, read), pool);
+        } catch (ApiException e) {
+            views.forEach(ShardView::close);
+            return CompletableFuture.failedFuture(e);
+        } catch (RejectedExecutionException e) {
+            views.forEach(ShardView::close);
+            rejectionCounter.increment();
+            return CompletableFuture.failedFuture(
+                    pool.isShutdown()
+                            ? ApiException.unavailable("node [" + context.node().name() + "] is shutting down")
+                            : ApiException.rejected("the search queue of node ["
+                                    + context.node().name() + "] is at [search.queue_size]"));
+        }
+    }
+
+    private <R> R executeRead(List<ShardView> views, Function<List<ShardView>, R> read) {
+        long startNanos = context.loop().getNanoTime();
+        try {
+            return read.apply(views);
+        } catch (ShardReadException e) {
+            LOG.error("Read failed", e);
+            shardViews.failReplica(e.getShard(), e);
+            throw ApiException.unavailable(String.valueOf(e.getMessage()));
+        } finally {
+            views.forEach(ShardView::close);
+            executionTimer.record(context.loop().getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** Lets queued reads finish, so that each releases its views. Lucene's readers must not be interrupted. */
+    @Override
+    public void close() {
+        pool.shutdown();
+        try {
+            if (!pool.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                activeSearches.forEach(search -> search.deadline().cancel());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tidemark.index.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The {@code _source} parameter: which paths of a document are returned. A pattern may contain {@code *}. */
+public record SourceFilter(boolean enabled, List<String> includes, List<String> excludes) {
+    public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
+    private static final int MAX_PATTERN_COUNT = 1024;
+    private static final ObjectReader EXACT_NUMBER_READER =
+            Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+    public SourceFilter {
+        if (includes.size() + excludes.size() > MAX_PATTERN_COUNT) {
+            throw ApiException.illegalArgument("[_source] has more than " + MAX_PATTERN_COUNT + " patterns");
+        }
+    }
+
+    /** Reads the {@code _source} parameter of {@code parent}. */
+    public static SourceFilter parseFilter(JsonObjectReader parent, SourceFilter defaultFilter) {
+        JsonNode value = parent.findNode("_source");
+        if (value == null) {
+            return defaultFilter;
+        }
+        if (value.isBoolean()) {
+            return new SourceFilter(value.asBoolean(), List.of(), List.of());
+        }
+        if (value.isString() || value.isArray()) {
+            return new SourceFilter(true, parent.listStrings("_source"), List.of());
+        }
+        JsonObjectReader reader = new JsonObjectReader(value, "_source", "parsing_exception");
+        SourceFilter filter = new SourceFilter(
+                true,
+                reader.listStrings(value.has("include") ? "include" : "includes"),
+                reader.listStrings(value.has("exclude") ? "exclude" : "excludes"));
+        reader.rejectUnreadKeys();
+        return filter;
+    }
+
+    /** Writes the {@code _source} property, unless it is disabled. */
+    public void writeSource(byte[] source, JsonOutput output) {
+        if (enabled) {
+            output.getGenerator().writeName("_source");
+            output.writeRawValue(filterSource(source));
+        }
+    }
+
+    public byte[] filterSource(byte[] source) {
+        if (includes.isEmpty() && excludes.isEmpty()) {
+            return source;
+        }
+        return Json.MAPPER.writeValueAsBytes(
+                filterObject(EXACT_NUMBER_READER.readTree(source), "", includes.isEmpty()));
+    }
+
+    private ObjectNode filterObject(JsonNode object, String prefix, boolean parentIncluded) {
+        ObjectNode filtered = Json.MAPPER.createObjectNode();
+        for (Map.Entry<String, JsonNode> property : object.properties()) {
+            String path = prefix + property.getKey();
+            if (!matchesPathOrAncestor(excludes, path)) {
+                JsonNode value =
+                        filterValue(property.getValue(), path, parentIncluded || matchesPathOrAncestor(includes, path));
+                if (value != null) {
+                    filtered.set(property.getKey(), value);
+                }
+            }
+        }
+        return filtered;
+    }
+
+    private @Nullable JsonNode filterValue(JsonNode value, String path, boolean included) {
+        if (value.isObject()) {
+            ObjectNode filtered = filterObject(value, path + ".", included);
+            return included || !filtered.isEmpty() ? filtered : null;
+        }
+        if (value.isArray()) {
+            ArrayNode filtered = Json.MAPPER.createArrayNode();
+            for (JsonNode element : value) {
+                JsonNode filteredElement = filterValue(element, path, included);
+                if (filteredElement != null) {
+                    filtered.add(filteredElement);
+                }
+            }
+            return included || !filtered.isEmpty() ? filtered : null;
+        }
+        return included ? value : null;
+    }
+
+    /** A key with dots stands for nested objects, so a pattern also applies to it through each of its ancestors. */
+    private static boolean matchesPathOrAncestor(List<String> patterns, String path) {
+        for (String pattern : patterns) {
+            for (int end = path.length(); end > 0; end = path.lastIndexOf('.', end - 1)) {
+                if (matchesWildcard(pattern, path.substring(0, end))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Matches without backtracking: each literal part takes its first occurrence, and the last part the suffix. */
+    public static boolean matchesWildcard(String pattern, String text) {
+        if (pattern.indexOf('*') < 0) {
+            return pattern.equals(text);
+        }
+        String[] parts = pattern.split("\\*", -1);
+        int position = text.startsWith(parts[0]) ? parts[0].length() : -1;
+        for (int i = 1; i < parts.length - 1 && position >= 0; i++) {
+            int start = text.indexOf(parts[i], position);
+            position = start < 0 ? -1 : start + parts[i].length();
+        }
+        String suffix = parts[parts.length - 1];
+        return position >= 0 && text.length() - position >= suffix.length() && text.endsWith(suffix);
+    }
+}

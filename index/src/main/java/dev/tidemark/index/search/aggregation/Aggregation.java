@@ -1,0 +1,35 @@
+package dev.tidemark.index.search.aggregation;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.LeafReader;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A parsed aggregation. Index nodes collect and export partial results; a gateway reduces them. Immutable. */
+public abstract sealed class Aggregation permits MetricAggregation, BucketAggregation {
+    final String name;
+
+    Aggregation(String name) {
+        this.name = name;
+    }
+
+    /** Adds documents of one segment to accumulators. Doc ids must not decrease between calls. */
+    interface SegmentCollector {
+        void collectDocument(int docId, Accumulator accumulator) throws IOException;
+    }
+
+    /** Returns the prefix of the result's name under {@code typed_keys}. */
+    abstract String getTypeName();
+
+    abstract SegmentCollector openSegment(LeafReader segment, BucketBudget budget) throws IOException;
+
+    /**
+     * Converts what this node has collected.
+     *
+     * @param complete whether the node has read every shard
+     * @param exhaustive whether every bucket that could be in the merged result must be exported
+     */
+    abstract PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive);
+
+    abstract ObjectNode reducePartials(List<PartialAggregate> partials, AggregationReducer reducer);
+}

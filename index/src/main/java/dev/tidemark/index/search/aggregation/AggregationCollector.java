@@ -1,0 +1,50 @@
+package dev.tidemark.index.search.aggregation;
+
+import dev.tidemark.index.search.SearchSettings;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.Scorable;
+import org.jspecify.annotations.Nullable;
+
+/** Collects a search's aggregations over any number of segments, of any shards. Not thread-safe. */
+public final class AggregationCollector {
+    private final SubAggregations aggregations;
+    private final BucketBudget budget;
+    private final Accumulator.Bucket root;
+
+    public AggregationCollector(List<Aggregation> aggregations, int maxCollectedBuckets) {
+        this.aggregations = new SubAggregations(aggregations);
+        budget = new BucketBudget(SearchSettings.MAX_COLLECTED_BUCKETS.key(), maxCollectedBuckets);
+        root = this.aggregations.createBucket();
+    }
+
+    public LeafCollector createLeafCollector(LeafReader segment) {
+        return new LeafCollector() {
+            // Opened at the first match, which most small segments do not have.
+
+            private SubAggregations.@Nullable BucketCollector collector;
+
+            @Override
+            public void setScorer(Scorable scorer) {}
+
+            @Override
+            public void collect(int docId) throws IOException {
+                if (collector == null) {
+                    collector = aggregations.openSegment(segment, budget);
+                }
+                collector.collectDocument(docId, root);
+            }
+        };
+    }
+
+    public long getHitCount() {
+        return root.docCount;
+    }
+
+    /** Returns one result per aggregation. See {@link Aggregation#exportPartial} for the parameters. */
+    public List<PartialAggregate> exportPartials(boolean complete, boolean exhaustive) {
+        return aggregations.exportPartials(root, complete, exhaustive);
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tidemark.index.search.aggregation;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.DateFormat;
+import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.KeywordMapping;
+import dev.tidemark.core.mapping.NumericMapping;
+import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.core.mapping.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Parses the aggregations of one search. Invalid input causes {@link ApiException} or IllegalArgumentException. */
+public final class AggregationParser {
+    private static final int MAX_AGGREGATION_COUNT = 1024;
+
+    /** No document has a value in this field, which stands for an unmapped one. */
+    private static final String ABSENT_FIELD = "_ignored";
+
+    private final Schema schema;
+    private final int maxDepth;
+    private int aggregationCount;
+
+    public AggregationParser(Schema schema, int maxDepth) {
+        this.schema = schema;
+        this.maxDepth = maxDepth;
+    }
+
+    /** Reads {@code aggs} or {@code aggregations} of {@code parent}, which is nested in {@code depth} aggregations. */
+    public List<Aggregation> parseAggregations(JsonObjectReader parent, int depth) {
+        List<Aggregation> aggregations = new ArrayList<>();
+        for (Map.Entry<String, JsonNode> entry :
+                parent.listProperties(parent.findNode("aggs") == null ? "aggregations" : "aggs")) {
+            if (depth >= maxDepth || ++aggregationCount > MAX_AGGREGATION_COUNT) {
+                throw ApiException.illegalArgument(
+                        "the aggregations are nested deeper than [limits.max_nesting_depth] of " + maxDepth
+                                + ", or number more than " + MAX_AGGREGATION_COUNT);
+            }
+            aggregations.add(parseAggregation(entry.getKey(), entry.getValue(), depth));
+        }
+        return aggregations;
+    }
+
+    private Aggregation parseAggregation(String name, JsonNode json, int depth) {
+        JsonObjectReader definition = new JsonObjectReader(json, name, "parsing_exception");
+        if (name.isEmpty() || name.chars().anyMatch(character -> "[]>".indexOf(character) >= 0)) {
+            throw definition.createError("is not a valid aggregation name: it is empty or contains [, ] or >");
+        }
+        List<Aggregation> children = parseAggregations(definition, depth + 1);
+        String type = definition.getOnlyUnreadKey("aggregation type");
+        JsonObjectReader parameters = new JsonObjectReader(definition.getNode(type), type, "x_content_parse_exception");
+        Aggregation aggregation = switch (type) {
+            case "terms" -> parseTerms(name, parameters, children);
+            case "range" -> new RangeAggregation(name, parameters, parseNumericValues(parameters), children);
+            case "histogram" -> new HistogramAggregation(name, parameters, parseNumericValues(parameters), children);
+            case "stats", "min", "max", "avg", "sum" -> {
+                if (!children.isEmpty()) {
+                    throw new ApiException(
+                            400,
+                            "aggregation_initialization_exception",
+                            "aggregation [" + name + "] of type [" + type + "] cannot have sub-aggregations");
+                }
+                yield new MetricAggregation(name, type, parseNumericValues(parameters));
+            }
+            default -> throw definition.createError("has the unsupported aggregation type [" + type + "]");
+        };
+        parameters.rejectUnreadKeys();
+        return aggregation;
+    }
+
+    private Aggregation parseTerms(String name, JsonObjectReader parameters, List<Aggregation> children) {
+        FieldMapping field = schema.resolveField(parameters.getString("field"));
+        boolean keyword = field == null || (field instanceof KeywordMapping && field.hasDocValues());
+        return new TermsAggregation(name, parameters, keyword ? null : parseNumericValues(parameters), children);
+    }
+
+    private NumericValues parseNumericValues(JsonObjectReader parameters) {
+        FieldMapping field = schema.resolveField(parameters.getString("field"));
+        NumericValues values = new NumericValues(ABSENT_FIELD, NumericType.DOUBLE, DateFormat.DEFAULT, null);
+        if (field instanceof NumericMapping numeric && field.hasDocValues()) {
+            String format = numeric.getType() == NumericType.DATE ? parameters.findString("format") : null;
+            values = new NumericValues(
+                    field.getName(),
+                    numeric.getType(),
+                    format == null ? numeric.getDateFormat() : DateFormat.parseFormat(format),
+                    null);
+        } else if (field != null) {
+            throw new IllegalArgumentException("field [" + field.getName() + "] of type [" + field.getTypeName()
+                    + "] is not supported by this aggregation, or has no [doc_values]");
+        }
+        String missing = parameters.findString("missing");
+        return missing == null
+                ? values
+                : new NumericValues(values.fieldName(), values.type(), values.dateFormat(), values.parseValue(missing));
+    }
+}

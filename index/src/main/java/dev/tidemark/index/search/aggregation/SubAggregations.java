@@ -1,0 +1,39 @@
+package dev.tidemark.index.search.aggregation;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.LeafReader;
+
+/** The aggregations that are computed within each bucket of a parent, or over all matches. */
+record SubAggregations(List<Aggregation> list) {
+    /** Counts documents of one segment in a bucket, and passes them to its aggregations. */
+    interface BucketCollector {
+        void collectDocument(int docId, Accumulator.Bucket bucket) throws IOException;
+    }
+
+    Accumulator.Bucket createBucket() {
+        return new Accumulator.Bucket(Accumulator.createAccumulators(list));
+    }
+
+    BucketCollector openSegment(LeafReader segment, BucketBudget budget) throws IOException {
+        Aggregation.SegmentCollector[] collectors = new Aggregation.SegmentCollector[list.size()];
+        for (int i = 0; i < collectors.length; i++) {
+            collectors[i] = list.get(i).openSegment(segment, budget);
+        }
+        return (docId, bucket) -> {
+            bucket.docCount++;
+            for (int i = 0; i < collectors.length; i++) {
+                collectors[i].collectDocument(docId, bucket.children[i]);
+            }
+        };
+    }
+
+    List<PartialAggregate> exportPartials(Accumulator.Bucket bucket, boolean complete, boolean exhaustive) {
+        List<PartialAggregate> partials = new ArrayList<>(list.size());
+        for (int i = 0; i < list.size(); i++) {
+            partials.add(list.get(i).exportPartial(bucket.children[i], complete, exhaustive));
+        }
+        return partials;
+    }
+}

@@ -1,0 +1,218 @@
+package dev.tidemark.index.search.aggregation;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.NumericType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A {@code terms} aggregation, with exact counts. A node first exports only its top buckets and a bound on the others;
+ * the reduction reports when those bounds cannot prove the result.
+ */
+final class TermsAggregation extends BucketAggregation {
+    private static final int MAX_REGEX_LENGTH = 1000;
+
+    private final String fieldName;
+
+    /** Null for a keyword field. */
+    private final @Nullable NumericValues numericInput;
+
+    private final @Nullable String missingTerm;
+    private final int size;
+    private final long nodeSize;
+    private final int minDocCount;
+    private final BucketOrder order;
+    private final Predicate<Object> keyFilter;
+
+    TermsAggregation(
+            String name,
+            JsonObjectReader parameters,
+            @Nullable NumericValues numericInput,
+            List<Aggregation> children) {
+        super(name, children);
+        this.numericInput = numericInput;
+        fieldName = parameters.getString("field");
+        missingTerm = parameters.findString("missing");
+        size = parameters.getInt("size", 10, 1, Integer.MAX_VALUE);
+        nodeSize = Math.max(parameters.getInt("shard_size", 1, 1, Integer.MAX_VALUE), 4L * size + 60);
+        minDocCount = parameters.getInt("min_doc_count", 1, 1, Integer.MAX_VALUE);
+        order = BucketOrder.parseOrder(parameters, children, true);
+        keyFilter = parseKeyFilter(parameters, "include", true)
+                .and(parseKeyFilter(parameters, "exclude", false).negate());
+    }
+
+    private Predicate<Object> parseKeyFilter(JsonObjectReader parameters, String key, boolean defaultResult) {
+        JsonNode filter = parameters.findNode(key);
+        if (filter == null) {
+            return _ -> defaultResult;
+        }
+        if (filter.isArray()) {
+            Set<Object> keys = new HashSet<>();
+            parameters
+                    .listStrings(key)
+                    .forEach(value -> keys.add(numericInput == null ? value : numericInput.parseValue(value)));
+            return keys::contains;
+        }
+        String regex = parameters.getString(key);
+        if (numericInput != null || regex.length() > MAX_REGEX_LENGTH) {
+            throw new IllegalArgumentException("a regular expression in [" + key
+                    + "] needs a keyword field and at most " + MAX_REGEX_LENGTH + " characters");
+        }
+        try {
+            CharacterRunAutomaton automaton = new CharacterRunAutomaton(
+                    Operations.determinize(new RegExp(regex).toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+            return term -> automaton.run((String) term);
+        } catch (TooComplexToDeterminizeException e) {
+            throw new IllegalArgumentException("the regular expression in [" + key + "] is too complex", e);
+        }
+    }
+
+    @Override
+    String getTypeName() {
+        return numericInput == null ? "sterms" : numericInput.type().isFloatingPoint() ? "dterms" : "lterms";
+    }
+
+    @Override
+    SegmentCollector openSegment(LeafReader segment, BucketBudget budget) throws IOException {
+        SubAggregations.BucketCollector collector = children.openSegment(segment, budget);
+        if (numericInput != null) {
+            NumericValues.Reader reader = numericInput.openReader(segment);
+            return (docId, accumulator) -> {
+                int valueCount = reader.readValues(docId);
+                for (int i = 0; i < valueCount; i++) {
+                    if (i == 0 || reader.values[i] != reader.values[i - 1]) {
+                        collector.collectDocument(docId, getOrCreateBucket(accumulator, reader.values[i], budget));
+                    }
+                }
+            };
+        }
+        SortedSetDocValues ordinals = DocValues.getSortedSet(segment, fieldName);
+        TermDictionary dictionary = new TermDictionary(segment, fieldName, ordinals);
+        return (docId, accumulator) -> {
+            if (ordinals.advanceExact(docId)) {
+                for (int remaining = ordinals.docValueCount(); remaining > 0; remaining--) {
+                    collector.collectDocument(
+                            docId, getOrCreateBucket(accumulator, dictionary.getTerm(ordinals.nextOrd()), budget));
+                }
+            } else if (missingTerm != null) {
+                collector.collectDocument(docId, getOrCreateBucket(accumulator, missingTerm, budget));
+            }
+        };
+    }
+
+    @Override
+    PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive) {
+        List<Map.Entry<Object, Accumulator.Bucket>> buckets =
+                new ArrayList<>(((Accumulator.Buckets) accumulator).buckets().entrySet());
+        buckets.removeIf(bucket -> !keyFilter.test(bucket.getKey()));
+        Comparator<Map.Entry<Object, Accumulator.Bucket>> byKey = Map.Entry.comparingByKey(BucketOrder::compareKeys);
+        String firstCriterion = order.criteria().getFirst();
+        boolean byCount = order.criteria().subList(1, order.criteria().size()).stream()
+                        .allMatch(BucketOrder.KEY_ASCENDING::equals)
+                && firstCriterion.equals(BucketOrder.COUNT_DESCENDING);
+        long keptCount = buckets.size();
+        if (byCount && (complete || !exhaustive)) {
+            keptCount = Math.min(keptCount, complete ? size : nodeSize);
+            selectTop(
+                    buckets,
+                    (int) keptCount,
+                    Comparator.<Map.Entry<Object, Accumulator.Bucket>>comparingLong(
+                                    bucket -> -bucket.getValue().docCount)
+                            .thenComparing(byKey));
+        } else if (firstCriterion.startsWith("_key ") && minDocCount == 1) {
+            // A key among the first of all nodes is among the first of each node that has it.
+            keptCount = Math.min(keptCount, size);
+            selectTop(
+                    buckets,
+                    (int) keptCount,
+                    firstCriterion.equals(BucketOrder.KEY_DESCENDING) ? byKey.reversed() : byKey);
+        }
+        LongSummaryStatistics omitted = buckets.stream()
+                .skip(keptCount)
+                .mapToLong(bucket -> bucket.getValue().docCount)
+                .summaryStatistics();
+        return new PartialAggregate(
+                null,
+                exportBuckets(buckets.subList(0, (int) keptCount), complete, exhaustive),
+                omitted.getSum(),
+                byCount && !complete ? Math.max(0, omitted.getMax()) : 0);
+    }
+
+    /** Moves the first {@code count} elements under {@code comparator} to the front, in any order, in linear time. */
+    private static <T> void selectTop(List<T> elements, int count, Comparator<T> comparator) {
+        if (count < elements.size()) {
+            @SuppressWarnings("unchecked")
+            T[] array = (T[]) elements.toArray();
+            ArrayUtil.select(array, 0, array.length, count, comparator);
+            Collections.copy(elements, Arrays.asList(array));
+        }
+    }
+
+    @Override
+    ObjectNode reducePartials(List<PartialAggregate> partials, AggregationReducer reducer) {
+        Collection<MergedBucket> merged = mergeBuckets(partials).values();
+        List<MergedBucket> selected = merged.stream()
+                .filter(bucket -> bucket.docCount >= minDocCount)
+                .sorted(order.comparator())
+                .limit(size)
+                .toList();
+        long maxOmittedCount =
+                partials.stream().mapToLong(PartialAggregate::maxOmittedCount).sum();
+        long entryCount = selected.size() < size ? minDocCount : selected.getLast().docCount;
+        // The result is exact if no bucket with an uncertain count, seen or unseen, can reach the selected ones.
+        if (maxOmittedCount > 0
+                && (maxOmittedCount >= entryCount
+                        || merged.stream()
+                                .anyMatch(bucket -> bucket.coveredOmittedCount < maxOmittedCount
+                                        && bucket.docCount + maxOmittedCount - bucket.coveredOmittedCount
+                                                >= entryCount))) {
+            reducer.markInexact();
+        }
+        long otherCount =
+                partials.stream().mapToLong(PartialAggregate::omittedDocCount).sum()
+                        + merged.stream().mapToLong(bucket -> bucket.docCount).sum()
+                        - selected.stream().mapToLong(bucket -> bucket.docCount).sum();
+        ObjectNode result = Json.MAPPER
+                .createObjectNode()
+                .put("doc_count_error_upper_bound", 0)
+                .put("sum_other_doc_count", otherCount);
+        ArrayNode buckets = result.putArray("buckets");
+        selected.forEach(bucket -> renderBucket(bucket, renderKey(bucket.key, buckets.addObject()), reducer));
+        return result;
+    }
+
+    private ObjectNode renderKey(Object key, ObjectNode json) {
+        if (numericInput == null) {
+            return json.put("key", (String) key);
+        }
+        NumericType type = numericInput.type();
+        if (type.isFloatingPoint()) {
+            return json.put("key", type.decodeDouble((Long) key));
+        }
+        numericInput.putFormattedValue(json.put("key", (Long) key), "key", type.decodeDouble((Long) key));
+        return json;
+    }
+}

@@ -1,0 +1,245 @@
+package dev.tidemark.index.search.query;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.DateFormat;
+import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.GeoPoint;
+import dev.tidemark.core.mapping.GeoPointMapping;
+import dev.tidemark.core.mapping.KeywordMapping;
+import dev.tidemark.core.mapping.NumericMapping;
+import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.core.mapping.TextMapping;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.apache.lucene.document.LatLonDocValuesField;
+import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.document.LongField;
+import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.document.SortedSetDocValuesField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.IndexOrDocValuesQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.PrefixQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the queries on exact values, for each field type. A malformed value causes IllegalArgumentException. */
+final class FieldQueries {
+    static final Query NO_MATCH = new MatchNoDocsQuery("no value can match");
+
+    private final long nowMillis;
+
+    /** One end of a range; {@code value} is null if it is open. */
+    record Bound(@Nullable String value, boolean inclusive) {}
+
+    FieldQueries(long nowMillis) {
+        this.nowMillis = nowMillis;
+    }
+
+    Query createTermQuery(FieldMapping field, String value) {
+        checkSearchable(field);
+        return switch (field) {
+            case TextMapping _ -> new TermQuery(new Term(field.getName(), value));
+            case KeywordMapping keyword ->
+                field.isIndexed()
+                        ? new ConstantScoreQuery(new TermQuery(new Term(field.getName(), keyword.normalizeTerm(value))))
+                        : SortedSetDocValuesField.newSlowExactQuery(field.getName(), keyword.normalizeTerm(value));
+            case NumericMapping numeric
+            when numeric.getType() == NumericType.BOOLEAN && field.isIndexed() ->
+                new TermQuery(numeric.createBooleanTerm(numeric.parseValue(value)));
+            case NumericMapping numeric -> {
+                Bound bound = new Bound(value, true);
+                yield createNumericQuery(
+                        numeric, bound, bound, new DateMath(numeric.getDateFormat(), ZoneOffset.UTC, nowMillis));
+            }
+            case GeoPointMapping _ -> throw createTypeError(field, "term");
+        };
+    }
+
+    Query createTermsQuery(FieldMapping field, List<String> values) {
+        checkSearchable(field);
+        if (field instanceof TextMapping || field instanceof KeywordMapping) {
+            List<BytesRef> terms =
+                    values.stream().map(value -> convertToTerm(field, value)).toList();
+            return new TermInSetQuery(selectRewriteMethod(field), field.getName(), terms);
+        }
+        if (field instanceof NumericMapping numeric
+                && numeric.getType() != NumericType.DATE
+                && numeric.getType() != NumericType.BOOLEAN) {
+            NumericType type = numeric.getType();
+            long[] numbers = values.stream()
+                    .filter(value -> type.parseNumber(value, RoundingMode.FLOOR)
+                            == type.parseNumber(value, RoundingMode.CEILING))
+                    .mapToLong(value -> type.parseNumber(value, RoundingMode.FLOOR))
+                    .toArray();
+            return selectAccessPath(
+                    field,
+                    LongPoint.newSetQuery(field.getName(), numbers),
+                    SortedNumericDocValuesField.newSlowSetQuery(field.getName(), numbers));
+        }
+        BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
+        values.forEach(value -> disjunction.add(createTermQuery(field, value), Occur.SHOULD));
+        return new ConstantScoreQuery(disjunction.build());
+    }
+
+    Query createPrefixQuery(FieldMapping field, String prefix) {
+        checkSearchable(field);
+        if (!(field instanceof TextMapping || field instanceof KeywordMapping)) {
+            throw createTypeError(field, "prefix");
+        }
+        return new PrefixQuery(new Term(field.getName(), convertToTerm(field, prefix)), selectRewriteMethod(field));
+    }
+
+    /** Reads the parameters of a {@code range} query; {@code field} is null if it is unmapped. */
+    Query parseRangeQuery(@Nullable FieldMapping field, JsonObjectReader parameters) {
+        Bound lower = parseBound(parameters, "from", "include_lower", "gt", "gte");
+        Bound upper = parseBound(parameters, "to", "include_upper", "lt", "lte");
+        String format = parameters.findString("format");
+        ZoneId zone;
+        try {
+            zone = ZoneId.of(parameters.getString("time_zone", "Z"));
+        } catch (DateTimeException e) {
+            throw ApiException.illegalArgument("invalid [time_zone]: " + e.getMessage());
+        }
+        if (field == null) {
+            return NO_MATCH;
+        }
+        checkSearchable(field);
+        if (lower.value() == null && upper.value() == null) {
+            return new ConstantScoreQuery(field.createExistsQuery());
+        }
+        return switch (field) {
+            case NumericMapping numeric ->
+                createNumericQuery(
+                        numeric,
+                        lower,
+                        upper,
+                        new DateMath(
+                                format == null ? numeric.getDateFormat() : DateFormat.parseFormat(format),
+                                zone,
+                                nowMillis));
+            case GeoPointMapping _ -> throw createTypeError(field, "range");
+            default ->
+                new TermRangeQuery(
+                        field.getName(),
+                        lower.value() == null ? null : convertToTerm(field, lower.value()),
+                        upper.value() == null ? null : convertToTerm(field, upper.value()),
+                        lower.inclusive(),
+                        upper.inclusive(),
+                        selectRewriteMethod(field));
+        };
+    }
+
+    static Query createDistanceQuery(FieldMapping field, GeoPoint center, double meters) {
+        checkSearchable(field);
+        if (!(field instanceof GeoPointMapping)) {
+            throw createTypeError(field, "geo_distance");
+        }
+        return selectAccessPath(
+                field,
+                LatLonPoint.newDistanceQuery(field.getName(), center.latitude(), center.longitude(), meters),
+                LatLonDocValuesField.newSlowDistanceQuery(
+                        field.getName(), center.latitude(), center.longitude(), meters));
+    }
+
+    private static Bound parseBound(
+            JsonObjectReader parameters,
+            String key,
+            String inclusiveKey,
+            String exclusiveAlias,
+            String inclusiveAlias) {
+        Bound bound = new Bound(parameters.findString(key), parameters.getBoolean(inclusiveKey, true));
+        for (String alias : List.of(exclusiveAlias, inclusiveAlias)) {
+            String value = parameters.findString(alias);
+            if (value != null && bound.value() != null) {
+                throw parameters.createError("has [" + alias + "] and another bound on the same side");
+            }
+            bound = value == null ? bound : new Bound(value, alias.equals(inclusiveAlias));
+        }
+        return bound;
+    }
+
+    private static Query createNumericQuery(NumericMapping field, Bound lower, Bound upper, DateMath dateMath) {
+        // The encoding is dense and preserves order, so an exclusive bound is the adjacent encoded value.
+        long minimum = lower.value() == null
+                ? Long.MIN_VALUE
+                : encodeBound(field, lower.value(), !lower.inclusive(), dateMath);
+        long maximum =
+                upper.value() == null ? Long.MAX_VALUE : encodeBound(field, upper.value(), upper.inclusive(), dateMath);
+        boolean excludeMinimum = lower.value() != null && !lower.inclusive();
+        boolean excludeMaximum = upper.value() != null && !upper.inclusive();
+        if ((excludeMinimum && minimum == Long.MAX_VALUE) || (excludeMaximum && maximum == Long.MIN_VALUE)) {
+            return NO_MATCH;
+        }
+        minimum += excludeMinimum ? 1 : 0;
+        maximum -= excludeMaximum ? 1 : 0;
+        if (minimum > maximum) {
+            return NO_MATCH;
+        }
+        String name = field.getName();
+        if (!field.isIndexed()) {
+            return SortedNumericDocValuesField.newSlowRangeQuery(name, minimum, maximum);
+        }
+        if (field.getType() == NumericType.BOOLEAN) {
+            return minimum > 1 || maximum < 0
+                    ? NO_MATCH
+                    : new TermRangeQuery(
+                            name,
+                            field.createBooleanTerm(Math.max(0, minimum)).bytes(),
+                            field.createBooleanTerm(maximum).bytes(),
+                            true,
+                            true);
+        }
+        return field.hasDocValues()
+                ? LongField.newRangeQuery(name, minimum, maximum)
+                : LongPoint.newRangeQuery(name, minimum, maximum);
+    }
+
+    /** Returns the highest encoded value at or below {@code value} for {@code lte} and {@code gt}, else the lowest at or above. */
+    private static long encodeBound(NumericMapping field, String value, boolean highest, DateMath dateMath) {
+        return switch (field.getType()) {
+            case DATE -> dateMath.evaluateMillis(value, highest);
+            case BOOLEAN -> field.parseValue(value);
+            default -> field.getType().parseNumber(value, highest ? RoundingMode.FLOOR : RoundingMode.CEILING);
+        };
+    }
+
+    private static Query selectAccessPath(FieldMapping field, Query indexQuery, Query docValuesQuery) {
+        if (field.isIndexed() && field.hasDocValues()) {
+            return new IndexOrDocValuesQuery(indexQuery, docValuesQuery);
+        }
+        return field.isIndexed() ? indexQuery : docValuesQuery;
+    }
+
+    private static MultiTermQuery.RewriteMethod selectRewriteMethod(FieldMapping field) {
+        return field.isIndexed() ? MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE : MultiTermQuery.DOC_VALUES_REWRITE;
+    }
+
+    private static BytesRef convertToTerm(FieldMapping field, String value) {
+        return field instanceof KeywordMapping keyword ? keyword.normalizeTerm(value) : new BytesRef(value);
+    }
+
+    static void checkSearchable(FieldMapping field) {
+        if (!field.isIndexed() && !field.hasDocValues()) {
+            throw new IllegalArgumentException("field [" + field.getName() + "] is not indexed and has no doc values");
+        }
+    }
+
+    private static IllegalArgumentException createTypeError(FieldMapping field, String queryType) {
+        return new IllegalArgumentException("field [" + field.getName() + "] of type [" + field.getTypeName()
+                + "] does not support [" + queryType + "] queries");
+    }
+}

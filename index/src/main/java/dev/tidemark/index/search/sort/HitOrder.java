@@ -1,0 +1,97 @@
+package dev.tidemark.index.search.sort;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * A total order of hits: the requested columns, then those of the index sort, which end with {@code _seq_no}. Ties
+ * therefore break alike on every replica, and inside one segment they break by doc id.
+ */
+public final class HitOrder {
+    private static final SortColumn RELEVANCE = new SortColumn.Score(true);
+
+    final SortColumn[] columns;
+    final Object @Nullable [] searchAfter;
+
+    /** Whether every segment holds its documents in this order. */
+    final boolean indexOrder;
+
+    /** Whether the only requested column is the descending score. */
+    final boolean relevanceOrder;
+
+    private final int requestedCount;
+    private final int scoreIndex;
+
+    HitOrder(List<SortColumn> requested, List<SortColumn> indexColumns, Object @Nullable [] searchAfter) {
+        List<SortColumn> all = new ArrayList<>(requested.isEmpty() ? List.of(RELEVANCE) : requested);
+        relevanceOrder = all.equals(List.of(RELEVANCE));
+        requestedCount = all.size();
+        scoreIndex = Math.max(all.indexOf(RELEVANCE), all.indexOf(new SortColumn.Score(false)));
+        indexColumns.stream().filter(column -> !all.contains(column)).forEachOrdered(all::add);
+        indexOrder = all.size() >= indexColumns.size()
+                && all.subList(0, indexColumns.size()).equals(indexColumns);
+        columns = all.toArray(SortColumn[]::new);
+        this.searchAfter = searchAfter;
+    }
+
+    boolean needsScores() {
+        return scoreIndex >= 0;
+    }
+
+    public boolean isScoreFirst() {
+        return columns[0].equals(RELEVANCE);
+    }
+
+    int compareValues(Object[] left, Object[] right) {
+        for (int i = 0; i < columns.length; i++) {
+            int order = compareValue(i, left[i], right[i]);
+            if (order != 0) {
+                return order;
+            }
+        }
+        return 0;
+    }
+
+    int compareValue(int columnIndex, Object left, Object right) {
+        int order = left instanceof Long number
+                ? number.compareTo((Long) right)
+                : ((BytesRef) left).compareTo((BytesRef) right);
+        return columns[columnIndex].descending() ? -order : order;
+    }
+
+    /** Returns bytes whose unsigned order is this order, so that a gateway merges hits without knowing the columns. */
+    public byte[] encodeKey(Object[] values) {
+        ByteArrayOutputStream key = new ByteArrayOutputStream(columns.length * Long.BYTES);
+        for (int i = 0; i < columns.length; i++) {
+            int inversionMask = columns[i].descending() ? 0xFF : 0;
+            if (values[i] instanceof BytesRef term) {
+                // UTF-8 has no byte 0xFF, so adding one frees 0 as the terminator.
+                for (int offset = 0; offset < term.length; offset++) {
+                    key.write((term.bytes[offset] + 1) ^ inversionMask);
+                }
+                key.write(inversionMask);
+            } else {
+                long unsigned = (Long) values[i] ^ Long.MIN_VALUE;
+                for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+                    key.write((int) (unsigned >>> shift) ^ inversionMask);
+                }
+            }
+        }
+        return key.toByteArray();
+    }
+
+    /** Writes a hit's {@code sort} property, which hits in relevance order lack. */
+    public void writeSortValues(Object[] values, JsonGenerator generator) {
+        if (!relevanceOrder) {
+            generator.writeArrayPropertyStart("sort");
+            for (int i = 0; i < requestedCount; i++) {
+                columns[i].writeValue(values[i], generator);
+            }
+            generator.writeEndArray();
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package dev.tidemark.index.search.sort;
+
+import dev.tidemark.core.mapping.GeoPoint;
+import dev.tidemark.core.mapping.NumericMapping;
+import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.core.mapping.StoredDocuments;
+import java.io.IOException;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.SloppyMath;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One criterion of a sort. A document's value in it is a {@code Long} or a {@code BytesRef}, whose natural order is the
+ * ascending order, and which is comparable across segments and shards.
+ */
+public sealed interface SortColumn
+        permits SortColumn.Score, SortColumn.SeqNo, SortColumn.Numeric, SortColumn.Distance, TermColumn {
+    boolean descending();
+
+    Reader openReader(LeafReader segment, Scorable scorer) throws IOException;
+
+    /** Converts an element of {@code search_after}, or throws {@link IllegalArgumentException}. */
+    Object parseValue(JsonNode json);
+
+    void writeValue(Object value, JsonGenerator generator);
+
+    /** The values of one segment. Doc ids must not decrease between calls. */
+    interface Reader {
+        Object readValue(int docId) throws IOException;
+
+        /** Compares the document's value with {@code value}, in ascending order, without allocating. */
+        int compareValue(int docId, Object value) throws IOException;
+    }
+
+    /** A reader of {@code Long} values. */
+    interface LongReader extends Reader {
+        long readLong(int docId) throws IOException;
+
+        @Override
+        default Object readValue(int docId) throws IOException {
+            return readLong(docId);
+        }
+
+        @Override
+        default int compareValue(int docId, Object value) throws IOException {
+            return Long.compare(readLong(docId), (Long) value);
+        }
+    }
+
+    /** How a document with several values is reduced to one. */
+    enum Mode {
+        MIN,
+        MAX,
+        SUM,
+        AVG,
+        MEDIAN;
+
+        private double reduceValues(double[] values) {
+            Arrays.sort(values);
+            return switch (this) {
+                case MIN -> values[0];
+                case MAX -> values[values.length - 1];
+                case SUM -> Arrays.stream(values).reduce(0, Double::sum);
+                case AVG -> SUM.reduceValues(values) / values.length;
+                case MEDIAN -> (values[(values.length - 1) / 2] + values[values.length / 2]) / 2;
+            };
+        }
+    }
+
+    /** The relevance score. */
+    record Score(boolean descending) implements SortColumn {
+        static float decodeScore(Object value) {
+            return NumericUtils.sortableIntToFloat(((Long) value).intValue());
+        }
+
+        @Override
+        public LongReader openReader(LeafReader segment, Scorable scorer) {
+            return _ -> NumericUtils.floatToSortableInt(scorer.score());
+        }
+
+        @Override
+        public Object parseValue(JsonNode json) {
+            return NumericType.FLOAT.parseNumber(json.asString(), RoundingMode.DOWN);
+        }
+
+        @Override
+        public void writeValue(Object value, JsonGenerator generator) {
+            generator.writeNumber(decodeScore(value));
+        }
+    }
+
+    /** The position of the document's last write. It is unique, and the same on every replica. */
+    record SeqNo(boolean descending) implements SortColumn {
+        @Override
+        public LongReader openReader(LeafReader segment, Scorable scorer) {
+            return new StoredDocuments(segment)::readSeqNo;
+        }
+
+        @Override
+        public Object parseValue(JsonNode json) {
+            return NumericType.LONG.parseNumber(json.asString(), RoundingMode.UNNECESSARY);
+        }
+
+        @Override
+        public void writeValue(Object value, JsonGenerator generator) {
+            generator.writeNumber((Long) value);
+        }
+    }
+
+    /** A number, date or boolean field. */
+    record Numeric(NumericMapping field, boolean descending, Mode mode, long missingValue) implements SortColumn {
+        @Override
+        public LongReader openReader(LeafReader segment, Scorable scorer) throws IOException {
+            SortedNumericDocValues values = DocValues.getSortedNumeric(segment, field.getName());
+            NumericDocValues singleValues = DocValues.unwrapSingleton(values);
+            if (singleValues != null) {
+                return docId -> singleValues.advanceExact(docId) ? singleValues.longValue() : missingValue;
+            }
+            return docId -> values.advanceExact(docId) ? selectValue(values) : missingValue;
+        }
+
+        private long selectValue(SortedNumericDocValues values) throws IOException {
+            int valueCount = values.docValueCount();
+            if (mode == Mode.MIN || mode == Mode.MAX || valueCount == 1) {
+                for (int i = 1; mode == Mode.MAX && i < valueCount; i++) {
+                    values.nextValue();
+                }
+                return values.nextValue();
+            }
+            NumericType type = field.getType();
+            double[] decoded = new double[valueCount];
+            for (int i = 0; i < valueCount; i++) {
+                decoded[i] = type.decodeDouble(values.nextValue());
+            }
+            double reduced = mode.reduceValues(decoded);
+            return type.isFloatingPoint() ? type.encodeDouble(reduced) : Math.round(reduced);
+        }
+
+        @Override
+        public Object parseValue(JsonNode json) {
+            NumericType type = field.getType();
+            if (type.isFloatingPoint()) {
+                return type.encodeDouble(Double.parseDouble(json.asString()));
+            }
+            return json.isNumber()
+                    ? NumericType.LONG.parseNumber(json.asString(), RoundingMode.DOWN)
+                    : field.parseValue(json.asString());
+        }
+
+        @Override
+        public void writeValue(Object value, JsonGenerator generator) {
+            switch (field.getType()) {
+                case FLOAT -> generator.writeNumber((float) NumericType.FLOAT.decodeDouble((Long) value));
+                case DOUBLE -> generator.writeNumber(NumericType.DOUBLE.decodeDouble((Long) value));
+                default -> generator.writeNumber((Long) value);
+            }
+        }
+    }
+
+    /** The distance between a {@code geo_point} field and {@code origins}; infinite without a value. */
+    record Distance(String fieldName, List<GeoPoint> origins, double metersPerUnit, boolean descending, Mode mode)
+            implements SortColumn {
+        @Override
+        public LongReader openReader(LeafReader segment, Scorable scorer) throws IOException {
+            SortedNumericDocValues points = DocValues.getSortedNumeric(segment, fieldName);
+            return docId -> NumericType.DOUBLE.encodeDouble(
+                    points.advanceExact(docId) ? computeDistance(points) : Double.POSITIVE_INFINITY);
+        }
+
+        private double computeDistance(SortedNumericDocValues points) throws IOException {
+            double[] distances = new double[points.docValueCount() * origins.size()];
+            for (int i = 0; i < distances.length; ) {
+                long point = points.nextValue();
+                double latitude = GeoEncodingUtils.decodeLatitude((int) (point >> 32));
+                double longitude = GeoEncodingUtils.decodeLongitude((int) point);
+                for (GeoPoint origin : origins) {
+                    distances[i++] =
+                            SloppyMath.haversinMeters(origin.latitude(), origin.longitude(), latitude, longitude)
+                                    / metersPerUnit;
+                }
+            }
+            return mode.reduceValues(distances);
+        }
+
+        @Override
+        public Object parseValue(JsonNode json) {
+            return NumericType.DOUBLE.encodeDouble(Double.parseDouble(json.asString()));
+        }
+
+        @Override
+        public void writeValue(Object value, JsonGenerator generator) {
+            generator.writeNumber(NumericType.DOUBLE.decodeDouble((Long) value));
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package dev.tidemark.index.search.sort;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.GeoPoint;
+import dev.tidemark.core.mapping.GeoPointMapping;
+import dev.tidemark.core.mapping.NumericMapping;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.SortKey;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.index.search.query.Distances;
+import dev.tidemark.index.search.sort.SortColumn.Mode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Compiles {@code sort} and {@code search_after}. Invalid input causes an {@link ApiException} of status 400. */
+public final class SortParser {
+    private static final int MAX_ELEMENT_COUNT = 64;
+
+    private final Schema schema;
+
+    public SortParser(Schema schema) {
+        this.schema = schema;
+    }
+
+    public HitOrder parseOrder(List<JsonNode> sort, @Nullable JsonNode searchAfter) {
+        try {
+            List<SortColumn> requested = new ArrayList<>();
+            for (JsonNode element : sort) {
+                if (element.isString()) {
+                    requested.add(parseColumn(element.asString(), Json.MAPPER.createObjectNode()));
+                } else if (element.isObject()) {
+                    element.forEachEntry((name, options) -> requested.add(parseColumn(name, options)));
+                } else {
+                    throw new IllegalArgumentException("an element of [sort] must be a field name or an object");
+                }
+            }
+            if (requested.size() > MAX_ELEMENT_COUNT) {
+                throw new IllegalArgumentException("[sort] has more than " + MAX_ELEMENT_COUNT + " elements");
+            }
+            List<SortColumn> indexColumns = new ArrayList<>();
+            schema.getSortKeys().forEach(key -> indexColumns.add(createColumn(key)));
+            indexColumns.add(new SortColumn.SeqNo(false));
+            return new HitOrder(
+                    requested, indexColumns, searchAfter == null ? null : parseValues(searchAfter, requested));
+        } catch (IllegalArgumentException e) {
+            throw ApiException.illegalArgument("invalid [sort] or [search_after]: " + e.getMessage());
+        }
+    }
+
+    private static Object[] parseValues(JsonNode searchAfter, List<SortColumn> columns) {
+        if (!searchAfter.isArray()
+                || columns.isEmpty()
+                || searchAfter.size() != columns.size()
+                || searchAfter.valueStream().anyMatch(JsonNode::isContainer)) {
+            throw new IllegalArgumentException(
+                    "expected an array with one value for each of the " + columns.size() + " sort fields");
+        }
+        Object[] values = new Object[columns.size()];
+        Arrays.setAll(values, i -> columns.get(i).parseValue(searchAfter.get(i)));
+        return values;
+    }
+
+    private SortColumn parseColumn(String name, JsonNode json) {
+        JsonObjectReader options = new JsonObjectReader(
+                json.isString() ? Json.MAPPER.createObjectNode().set("order", json) : json,
+                "sort." + name,
+                "x_content_parse_exception");
+        boolean descending = name.equals("_score")
+                ? options.getChoice("order", "desc", "asc").equals("desc")
+                : options.getChoice("order", "asc", "desc").equals("desc");
+        SortColumn column = switch (name) {
+            case "_score" -> new SortColumn.Score(descending);
+            case "_doc", StoredDocuments.SEQ_NO_FIELD -> new SortColumn.SeqNo(descending);
+            case StoredDocuments.ID_FIELD -> new TermColumn(name, descending, false, TermColumn.MISSING_HIGHEST);
+            case "_geo_distance" -> parseDistanceColumn(options, descending);
+            default -> parseFieldColumn(name, options, descending);
+        };
+        options.rejectUnreadKeys();
+        return column;
+    }
+
+    private static Mode parseMode(JsonObjectReader options, boolean descending) {
+        String mode = options.getChoice(
+                "mode", descending ? "max" : "min", descending ? "min" : "max", "sum", "avg", "median");
+        return Mode.valueOf(mode.toUpperCase(Locale.ROOT));
+    }
+
+    private SortColumn parseFieldColumn(String name, JsonObjectReader options, boolean descending) {
+        Mode mode = parseMode(options, descending);
+        String missing = options.getString("missing", "_last");
+        // The type of an unmapped field matters only across several indexes.
+        options.findString("unmapped_type");
+        SortColumn column = createColumn(
+                new SortKey(getField(name), descending, mode == Mode.MAX, missing.equals("_first") == descending));
+        boolean customMissing = !missing.equals("_first") && !missing.equals("_last");
+        if (column instanceof SortColumn.Numeric numeric) {
+            return new SortColumn.Numeric(
+                    numeric.field(),
+                    descending,
+                    mode,
+                    customMissing ? (Long) numeric.parseValue(options.getNode("missing")) : numeric.missingValue());
+        }
+        if (mode != Mode.MIN && mode != Mode.MAX) {
+            throw new ApiException(
+                    400, "query_shard_exception", "sort [mode] of keyword field [" + name + "] must be min or max");
+        }
+        return customMissing
+                ? new TermColumn(name, descending, mode == Mode.MAX, TermColumn.encodeTerm(new BytesRef(missing)))
+                : column;
+    }
+
+    private static SortColumn createColumn(SortKey key) {
+        if (key.field() instanceof NumericMapping numeric) {
+            return new SortColumn.Numeric(
+                    numeric,
+                    key.descending(),
+                    key.selectMaximum() ? Mode.MAX : Mode.MIN,
+                    numeric.getType().getMissingValue(key.missingHighest()));
+        }
+        return new TermColumn(
+                key.field().getName(),
+                key.descending(),
+                key.selectMaximum(),
+                key.missingHighest() ? TermColumn.MISSING_HIGHEST : TermColumn.MISSING_LOWEST);
+    }
+
+    private SortColumn parseDistanceColumn(JsonObjectReader options, boolean descending) {
+        Mode mode = parseMode(options, descending);
+        double metersPerUnit = Distances.getMetersPerUnit(options.getString("unit", "m"));
+        options.getChoice("distance_type", "arc");
+        options.getChoice("validation_method", "strict");
+        options.getChoice("ignore_unmapped", "false");
+        String name = options.getOnlyUnreadKey("field");
+        List<GeoPoint> origins = GeoPoint.splitPoints(options.getNode(name)).stream()
+                .map(GeoPoint::parsePoint)
+                .toList();
+        if (!(getField(name) instanceof GeoPointMapping field) || !field.hasDocValues()) {
+            throw new IllegalArgumentException("field [" + name + "] is not a geo_point with doc values");
+        }
+        if (mode == Mode.SUM || origins.isEmpty() || origins.size() > MAX_ELEMENT_COUNT) {
+            throw new IllegalArgumentException(
+                    "[_geo_distance] needs 1 to " + MAX_ELEMENT_COUNT + " points, and a [mode] other than sum");
+        }
+        return new SortColumn.Distance(name, origins, metersPerUnit, descending, mode);
+    }
+
+    private FieldMapping getField(String name) {
+        FieldMapping field = schema.resolveField(name);
+        if (field == null) {
+            throw new ApiException(
+                    400, "query_shard_exception", "no mapping found for [" + name + "] in order to sort on");
+        }
+        return field;
+    }
+}

@@ -1,0 +1,110 @@
+package dev.tidemark.index.search.sort;
+
+import dev.tidemark.core.mapping.StoredDocuments;
+import java.io.IOException;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.search.SortedSetSelector;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A sort by a keyword field or by {@code _id}. A value is a marker byte that orders missing values, followed, if the
+ * value is present, by its UTF-8 bytes.
+ */
+record TermColumn(String fieldName, boolean descending, boolean selectMaximum, BytesRef missingValue)
+        implements SortColumn {
+    static final BytesRef MISSING_LOWEST = new BytesRef(new byte[] {0});
+    static final BytesRef MISSING_HIGHEST = new BytesRef(new byte[] {2});
+    private static final byte PRESENT = 1;
+
+    static BytesRef encodeTerm(BytesRef term) {
+        byte[] value = new byte[term.length + 1];
+        value[0] = PRESENT;
+        System.arraycopy(term.bytes, term.offset, value, 1, term.length);
+        return new BytesRef(value);
+    }
+
+    private static BytesRef decodeTerm(BytesRef value) {
+        return new BytesRef(value.bytes, 1, value.length - 1);
+    }
+
+    @Override
+    public Reader openReader(LeafReader segment, Scorable scorer) throws IOException {
+        if (fieldName.equals(StoredDocuments.ID_FIELD)) {
+            return new IdReader(new StoredDocuments(segment));
+        }
+        return new OrdinalReader(
+                SortedSetSelector.wrap(
+                        DocValues.getSortedSet(segment, fieldName),
+                        selectMaximum ? SortedSetSelector.Type.MAX : SortedSetSelector.Type.MIN),
+                missingValue);
+    }
+
+    @Override
+    public Object parseValue(JsonNode json) {
+        return json.isNull() ? missingValue : encodeTerm(new BytesRef(json.asString()));
+    }
+
+    @Override
+    public void writeValue(Object value, JsonGenerator generator) {
+        if (((BytesRef) value).bytes[0] == PRESENT) {
+            generator.writeString(decodeTerm((BytesRef) value).utf8ToString());
+        } else {
+            generator.writeNull();
+        }
+    }
+
+    private record IdReader(StoredDocuments documents) implements Reader {
+        @Override
+        public BytesRef readValue(int docId) throws IOException {
+            return encodeTerm(new BytesRef(documents.readPut(docId, 0).id()));
+        }
+
+        @Override
+        public int compareValue(int docId, Object value) throws IOException {
+            return readValue(docId).compareTo((BytesRef) value);
+        }
+    }
+
+    /** Compares by ordinal: the value to compare with rarely changes, so its ordinal is looked up once. */
+    private static final class OrdinalReader implements Reader {
+        private final SortedDocValues terms;
+        private final BytesRef missingValue;
+        private @Nullable Object comparedValue;
+
+        /** Twice the ordinal of {@code comparedValue}; odd if it lies between two terms of this segment. */
+        private long comparedPosition;
+
+        OrdinalReader(SortedDocValues terms, BytesRef missingValue) {
+            this.terms = terms;
+            this.missingValue = missingValue;
+        }
+
+        @Override
+        public Object readValue(int docId) throws IOException {
+            return terms.advanceExact(docId) ? encodeTerm(terms.lookupOrd(terms.ordValue())) : missingValue;
+        }
+
+        @Override
+        public int compareValue(int docId, Object value) throws IOException {
+            BytesRef term = (BytesRef) value;
+            if (!terms.advanceExact(docId)) {
+                return missingValue.compareTo(term);
+            }
+            if (term.bytes[0] != PRESENT) {
+                return Byte.compare(PRESENT, term.bytes[0]);
+            }
+            if (!term.equals(comparedValue)) {
+                int ordinal = terms.lookupTerm(decodeTerm(term));
+                comparedValue = value;
+                comparedPosition = ordinal >= 0 ? 2L * ordinal : 2L * (-ordinal - 1) - 1;
+            }
+            return Long.compare(2L * terms.ordValue(), comparedPosition);
+        }
+    }
+}
