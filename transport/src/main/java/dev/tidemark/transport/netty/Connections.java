@@ -157,7 +157,7 @@ final class Connections {
             // The peer sends nothing before the answer, so no frame is in the pipeline while it changes threads.
             channel.deregister()
                     .addListener(_ -> threads.data().register(channel).addListener(registered -> {
-                        if (registered.isSuccess()) {
+                        if (registered.isSuccess() && channel.isActive()) {
                             acceptConnection(channel, handshake);
                         }
                     }));
