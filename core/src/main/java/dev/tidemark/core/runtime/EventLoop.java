@@ -18,6 +18,6 @@ public interface EventLoop extends Executor {
 
     Timer schedule(Duration delay, Runnable task);
 
-    /** Runs {@code task} repeatedly, with {@code interval} before the first run and between runs. */
+    /** Runs {@code task} repeatedly, about once per {@code interval}, with at least half of it before each run. */
     Timer schedulePeriodically(Duration interval, Runnable task);
 }

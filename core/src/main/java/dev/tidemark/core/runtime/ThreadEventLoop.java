@@ -12,6 +12,8 @@ import java.util.concurrent.TimeUnit;
  * messages, and subscriptions have credits.
  */
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
+    private static final long ORIGIN_NANOS = System.nanoTime();
+
     private final ScheduledThreadPoolExecutor executor;
 
     public ThreadEventLoop(String threadName) {
@@ -39,15 +41,48 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public Timer schedulePeriodically(Duration interval, Runnable task) {
-        long nanos = interval.toNanos();
-        Future<?> future = executor.scheduleWithFixedDelay(reportFailure(task), nanos, nanos, TimeUnit.NANOSECONDS);
-        return () -> future.cancel(false);
+        PeriodicTimer timer = new PeriodicTimer(interval.toNanos(), reportFailure(task));
+        timer.scheduleNextRun();
+        return timer;
     }
 
     /** Does not interrupt the running task, because an interrupt closes the file channels that it uses. */
     @Override
     public void close() {
         executor.shutdown();
+    }
+
+    /**
+     * Runs at multiples of its interval since {@link #ORIGIN_NANOS}, and skips those that it misses. The timers of a
+     * process therefore share their wake-ups, and their messages to one peer share a write.
+     */
+    private final class PeriodicTimer implements Timer, Runnable {
+        private final long intervalNanos;
+        private final Runnable task;
+        private volatile boolean cancelled;
+
+        PeriodicTimer(long intervalNanos, Runnable task) {
+            this.intervalNanos = intervalNanos;
+            this.task = task;
+        }
+
+        void scheduleNextRun() {
+            long delayNanos = intervalNanos - (System.nanoTime() - ORIGIN_NANOS) % intervalNanos;
+            executor.schedule(this, delayNanos + (delayNanos < intervalNanos / 2 ? intervalNanos : 0), TimeUnit.NANOSECONDS);
+        }
+
+        @Override
+        public void run() {
+            if (!cancelled) {
+                task.run();
+                scheduleNextRun();
+            }
+        }
+
+        @Override
+        public void cancel() {
+            cancelled = true;
+        }
     }
 
     private static Runnable reportFailure(Runnable task) {

@@ -132,8 +132,8 @@ final class ClusterLauncher {
         Map<String, String> values = new TreeMap<>();
         if (CORE_COUNT <= SMALL_MACHINE_CORE_COUNT) {
             // A healthy process can wait longer for a core than the default timeouts.
-            values.put(TransportSettings.HEARTBEAT_TIMEOUT.key(), "750ms");
-            values.put(TransportSettings.WAN_HEARTBEAT_TIMEOUT.key(), "1s");
+            values.put(TransportSettings.HEARTBEAT_TIMEOUT.key(), "1s");
+            values.put(TransportSettings.WAN_HEARTBEAT_TIMEOUT.key(), "2s");
             values.put(ConsensusSettings.ELECTION_TIMEOUT.key(), "1s");
         }
         values.putAll(spec.settings());

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingCalls implements AutoCloseable {
     private final Map<Long, Call<?>> calls = new ConcurrentHashMap<>();
     private final HashedWheelTimer timer =
-            new HashedWheelTimer(new DefaultThreadFactory("call-timeouts", true), 10, TimeUnit.MILLISECONDS, 1024);
+            new HashedWheelTimer(new DefaultThreadFactory("call-timeouts", true), 25, TimeUnit.MILLISECONDS, 1024);
     private final Executor ioExecutor;
 
     /** Starts at random: a forwarded response to an earlier process of this node must match no call of this one. */
