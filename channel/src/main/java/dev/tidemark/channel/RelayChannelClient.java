@@ -39,12 +39,13 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private final Subscriber subscriber;
     private final long totalWindowBytes = Runtime.getRuntime().maxMemory() / 8;
     private final List<ShardSubscription> subscriptions = new ArrayList<>();
-    private final ProgressTracker progress = new ProgressTracker();
+    private final ProgressTracker progress;
     private final List<EventLoop.Timer> timers;
     private List<Source> liveRelays = List.of();
 
     private RelayChannelClient(RoleContext context) {
         this.context = context;
+        this.progress = new ProgressTracker(context.loop());
         subscriber = new Subscriber(context);
         timers = List.of(
                 context.loop()
@@ -160,7 +161,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
             }
             if (!candidates.isEmpty()) {
                 subscribeToAny(candidates);
-            } else if (nowNanos - gaplessNanos > (isAnyRelayRestarting() ? RESTART_GRACE_NANOS : GAP_DELAY_NANOS)) {
+            } else if (nowNanos - gaplessNanos > (isAnyRelayRestarting() ? RESTART_GRACE_NANOS : context.loop().scaleTimeout(GAP_DELAY_NANOS))) {
                 longest.ifPresent(relay -> restartAfterGap(relay.address()));
             }
         }

@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import dev.tidemark.channel.relay.RelayRole;
 import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.ClusterConfig;
+import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.ThreadEventLoop;
@@ -45,7 +46,7 @@ final class Node implements AutoCloseable {
                 new NettyTransport.Identity(config.clusterId(), spec), membership, config.settings(), metrics);
         resources.push(transport);
         for (Role role : spec.roles().stream().sorted().toList()) {
-            ThreadEventLoop loop = new ThreadEventLoop(role.toString());
+            ThreadEventLoop loop = new ThreadEventLoop(role.toString(), config.settings().get(CoreSettings.TIMER_SCALE));
             resources.push(loop);
             // Epoch and member ids come from this generator, so two processes must not share a seed.
             SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());

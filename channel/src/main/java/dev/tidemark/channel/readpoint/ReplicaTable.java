@@ -70,7 +70,7 @@ final class ReplicaTable {
 
     boolean isLive(String node) {
         ReceivedReport received = reports.get(node);
-        return received != null && isYoungerThan(received.nanoTime(), LIVENESS_TIMEOUT);
+        return received != null && loop.getNanoTime() - received.nanoTime() < loop.scaleTimeout(LIVENESS_TIMEOUT.toNanos());
     }
 
     Map<String, List<ReplicaStatus>> getLiveReplicasByNode() {

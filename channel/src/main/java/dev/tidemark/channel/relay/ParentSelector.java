@@ -36,8 +36,8 @@ final class ParentSelector {
     private final Subscriber subscriber;
     private final String self;
     private final long startNanos;
-    private final ProgressTracker peerProgress = new ProgressTracker();
-    private final ProgressTracker logNodeProgress = new ProgressTracker();
+    private final ProgressTracker peerProgress;
+    private final ProgressTracker logNodeProgress;
     private List<Source> peers = List.of();
     private List<Source> currentPeers = List.of();
 
@@ -51,6 +51,8 @@ final class ParentSelector {
     ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber) {
         this.context = context;
         this.log = log;
+        this.peerProgress = new ProgressTracker(context.loop());
+        this.logNodeProgress = new ProgressTracker(context.loop());
         this.subscriber = subscriber;
         this.self = context.node().name();
         this.startNanos = context.loop().getNanoTime();
@@ -83,7 +85,7 @@ final class ParentSelector {
     /** Returns the best source now, given the present {@code parent}, or empty if none has anything to offer. */
     Optional<Selection> selectParent(@Nullable Address parent, boolean logWritable) {
         refreshSources(parent);
-        if (context.loop().getNanoTime() - startNanos < WARM_UP_NANOS) {
+        if (context.loop().getNanoTime() - startNanos < context.loop().scaleTimeout(WARM_UP_NANOS)) {
             return Optional.empty();
         }
         long headSeqNo = log.getHeadSeqNo();
@@ -137,7 +139,7 @@ final class ParentSelector {
         boolean pulling = upstreams.stream().anyMatch(source -> source.address().equals(parent));
         // A link heals for all relays at once. Without this delay each would pull until it had heard from the first.
         boolean awaitsStatus = !pulling
-                && context.loop().getNanoTime() - accessGainedNanos < TAKEOVER_DELAY_NANOS
+                && context.loop().getNanoTime() - accessGainedNanos < context.loop().scaleTimeout(TAKEOVER_DELAY_NANOS)
                 && currentPeers.stream()
                         .anyMatch(peer -> voters.indexOf(peer.address().node()) < voters.indexOf(self));
         if (access != Access.NONE && !awaitsStatus) {
@@ -214,7 +216,7 @@ final class ParentSelector {
     private boolean isHealthyLogNode(Source source) {
         return source.address().role() == Role.LOG
                 && source.status().canServe(log.getHeadSeqNo())
-                && context.loop().getNanoTime() - source.receivedNanos() < DETOUR_POLL_SILENCE_NANOS;
+                && context.loop().getNanoTime() - source.receivedNanos() < context.loop().scaleTimeout(DETOUR_POLL_SILENCE_NANOS);
     }
 
     private static Comparator<Source> preferParent(@Nullable Address parent) {

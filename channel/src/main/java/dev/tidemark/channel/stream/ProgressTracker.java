@@ -1,5 +1,6 @@
 package dev.tidemark.channel.stream;
 
+import dev.tidemark.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,6 +17,11 @@ public final class ProgressTracker {
     private record Sample(long nanoTime, long headSeqNo) {}
 
     private final Deque<Sample> samples = new ArrayDeque<>();
+    private final long maxLagNanos;
+
+    public ProgressTracker(EventLoop loop) {
+        maxLagNanos = loop.scaleTimeout(MAX_LAG_NANOS);
+    }
     private long requiredSeqNo;
 
     /** Records the heads of the group, and returns the members that do not lag. */
@@ -24,7 +30,7 @@ public final class ProgressTracker {
                 .mapToLong(source -> source.status().getHeadSeqNo())
                 .reduce(ownHeadSeqNo, Math::max);
         samples.addLast(new Sample(nowNanos, headSeqNo));
-        while (nowNanos - samples.getFirst().nanoTime() >= MAX_LAG_NANOS) {
+        while (nowNanos - samples.getFirst().nanoTime() >= maxLagNanos) {
             requiredSeqNo = samples.removeFirst().headSeqNo();
         }
         // The longest log may have left the group.

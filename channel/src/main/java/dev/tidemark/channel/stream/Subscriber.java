@@ -111,8 +111,11 @@ public final class Subscriber implements AutoCloseable {
         List<Source> live = new ArrayList<>();
         for (String node : nodes) {
             Source source = sources.get(new Address(node, role));
-            long maxSilenceNanos = context.isInRegion(node) ? LOCAL_SILENCE_NANOS : WAN_SILENCE_NANOS;
-            if (context.endpoint().isResponsive(node)
+            boolean local = context.isInRegion(node);
+            long maxSilenceNanos = context.loop().scaleTimeout(local ? LOCAL_SILENCE_NANOS : WAN_SILENCE_NANOS);
+            // Heartbeats with the relays of every other region would be most of an idle node's traffic.
+            boolean monitored = local || role == Role.LOG;
+            if ((!monitored || context.endpoint().isResponsive(node))
                     && source != null
                     && getSilenceNanos(node, role) < maxSilenceNanos) {
                 live.add(source);

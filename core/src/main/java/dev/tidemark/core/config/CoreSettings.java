@@ -7,6 +7,13 @@ public final class CoreSettings {
     /** The address on which nodes listen, such as 0.0.0.0. If empty, each listens on its own {@code host} only. */
     public static final Setting<String> BIND_HOST = new Setting<>("network.bind_host", "", String::strip);
 
+    /**
+     * Multiplies the intervals of background polls and the timeouts of failure detection. It divides an idle node's CPU
+     * use, and makes failover slower and {@code lag_ms} looser. Raise it only where many nodes share few cores; see
+     * journal/small-machines.md.
+     */
+    public static final Setting<Integer> TIMER_SCALE = Setting.ofInt("timer_scale", 1, 1);
+
     public static final Setting<Duration> STALE_AFTER = Setting.ofDuration("stale_after", "60s");
     public static final Setting<Duration> FRESHNESS_TIMEOUT = Setting.ofDuration("freshness_timeout", "1s");
     public static final Setting<Duration> TICK_INTERVAL = Setting.ofDuration("tick_interval", "100ms");

@@ -16,8 +16,16 @@ public interface EventLoop extends Executor {
     /** Returns monotonic time, comparable only within one process. */
     long getNanoTime();
 
+    /**
+     * Returns a failure-detection timeout multiplied by the setting {@code timer_scale}, as periodic intervals are.
+     * The clock and one-time delays are never scaled.
+     */
+    default long scaleTimeout(long timeoutNanos) {
+        return timeoutNanos;
+    }
+
     Timer schedule(Duration delay, Runnable task);
 
-    /** Runs {@code task} repeatedly, about once per {@code interval}, with at least half of it before each run. */
+    /** Runs {@code task} repeatedly, about once per scaled {@code interval}, with at least half of it before each run. */
     Timer schedulePeriodically(Duration interval, Runnable task);
 }

@@ -15,8 +15,14 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     private static final long ORIGIN_NANOS = System.nanoTime();
 
     private final ScheduledThreadPoolExecutor executor;
+    private final int timerScale;
 
     public ThreadEventLoop(String threadName) {
+        this(threadName, 1);
+    }
+
+    public ThreadEventLoop(String threadName, int timerScale) {
+        this.timerScale = timerScale;
         executor = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name(threadName).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
         executor.setRemoveOnCancelPolicy(true);
@@ -34,6 +40,11 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     }
 
     @Override
+    public long scaleTimeout(long timeoutNanos) {
+        return timerScale * timeoutNanos;
+    }
+
+    @Override
     public Timer schedule(Duration delay, Runnable task) {
         Future<?> future = executor.schedule(reportFailure(task), delay.toNanos(), TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
@@ -41,7 +52,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public Timer schedulePeriodically(Duration interval, Runnable task) {
-        PeriodicTimer timer = new PeriodicTimer(interval.toNanos(), reportFailure(task));
+        PeriodicTimer timer = new PeriodicTimer(timerScale * interval.toNanos(), reportFailure(task));
         timer.scheduleNextRun();
         return timer;
     }

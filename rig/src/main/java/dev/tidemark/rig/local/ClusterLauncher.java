@@ -4,7 +4,7 @@ import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.home.consensus.ConsensusSettings;
 import dev.tidemark.rig.local.ClusterDirectory.State;
-import dev.tidemark.transport.TransportSettings;
+import dev.tidemark.core.config.CoreSettings;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -131,9 +131,8 @@ final class ClusterLauncher {
     private static Settings createSettings(LocalClusterSpec spec) {
         Map<String, String> values = new TreeMap<>();
         if (CORE_COUNT <= SMALL_MACHINE_CORE_COUNT) {
-            // A healthy process can wait longer for a core than the default timeouts.
-            values.put(TransportSettings.HEARTBEAT_TIMEOUT.key(), "1s");
-            values.put(TransportSettings.WAN_HEARTBEAT_TIMEOUT.key(), "2s");
+            // At the default intervals, 15 idle nodes alone would saturate two cores.
+            values.put(CoreSettings.TIMER_SCALE.key(), "5");
             values.put(ConsensusSettings.ELECTION_TIMEOUT.key(), "1s");
         }
         values.putAll(spec.settings());

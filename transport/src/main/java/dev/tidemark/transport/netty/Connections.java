@@ -1,6 +1,7 @@
 package dev.tidemark.transport.netty;
 
 import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -44,6 +45,7 @@ final class Connections {
     private final Connection.Listener listener;
     private final MeterRegistry metrics;
     private final int wanConnectionCount;
+    private final int timerScale;
     private final Duration heartbeatTimeout;
     private final Duration wanHeartbeatTimeout;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
@@ -63,6 +65,7 @@ final class Connections {
         this.listener = listener;
         this.metrics = metrics;
         wanConnectionCount = settings.get(TransportSettings.WAN_CONNECTION_COUNT);
+        timerScale = settings.get(CoreSettings.TIMER_SCALE);
         heartbeatTimeout = settings.get(TransportSettings.HEARTBEAT_TIMEOUT);
         wanHeartbeatTimeout = settings.get(TransportSettings.WAN_HEARTBEAT_TIMEOUT);
     }
@@ -104,7 +107,7 @@ final class Connections {
         boolean remote = isRemote(node);
         return new Peer(
                 remote ? wanConnectionCount : 1,
-                remote ? wanHeartbeatTimeout : heartbeatTimeout,
+                (remote ? wanHeartbeatTimeout : heartbeatTimeout).multipliedBy(timerScale),
                 lane -> new Dialer(
                         new Handshake(identity.clusterId(), identity.node().name(), node.name(), lane),
                         (lane == Lane.CONTROL ? threads.control() : threads.data()).next(),

@@ -65,7 +65,7 @@ public final class NettyTransport implements AutoCloseable {
         threads = new Connections.Threads(
                 Sockets.createEventLoopGroup("transport-control", 1),
                 Sockets.createEventLoopGroup("transport", dataThreadCount));
-        pendingCalls = new PendingCalls(threads.data());
+        pendingCalls = new PendingCalls(threads.data(), settings.get(CoreSettings.TIMER_SCALE));
         channelFaults = new ChannelFaults(settings, threads.data());
         droppedMessages = metrics.counter("tidemark.transport.dropped.messages");
         metrics.gauge("tidemark.transport.pending.calls", pendingCalls, PendingCalls::getCallCount);

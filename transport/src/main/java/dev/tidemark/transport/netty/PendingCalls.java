@@ -17,16 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of one node that await a response. Thread-safe. */
 final class PendingCalls implements AutoCloseable {
+    private static final long TIMEOUT_RESOLUTION_MILLIS = 20;
+
     private final Map<Long, Call<?>> calls = new ConcurrentHashMap<>();
-    private final HashedWheelTimer timer =
-            new HashedWheelTimer(new DefaultThreadFactory("call-timeouts", true), 25, TimeUnit.MILLISECONDS, 1024);
+    private final HashedWheelTimer timer;
     private final Executor ioExecutor;
 
     /** Starts at random: a forwarded response to an earlier process of this node must match no call of this one. */
     private final AtomicLong nextCallId =
             new AtomicLong(ThreadLocalRandom.current().nextLong());
 
-    PendingCalls(Executor ioExecutor) {
+    PendingCalls(Executor ioExecutor, int timerScale) {
+        timer = new HashedWheelTimer(
+                new DefaultThreadFactory("call-timeouts", true), TIMEOUT_RESOLUTION_MILLIS * timerScale, TimeUnit.MILLISECONDS);
         this.ioExecutor = ioExecutor;
     }
 
