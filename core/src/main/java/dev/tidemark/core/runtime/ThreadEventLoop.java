@@ -64,9 +64,14 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     }
 
     /**
-     * Runs at multiples of its interval since {@link #ORIGIN_NANOS}, and skips those that it misses. The timers of a
-     * process therefore share their wake-ups, and their messages to one peer share a write.
+     * Returns the time until the next multiple of {@code intervalNanos} that is at least half an interval away. Timers
+     * of one process that use it share their wake-ups, and their messages to one peer share a write.
      */
+    public static long computeAlignedDelay(long intervalNanos) {
+        long delayNanos = intervalNanos - (System.nanoTime() - ORIGIN_NANOS) % intervalNanos;
+        return delayNanos < intervalNanos / 2 ? delayNanos + intervalNanos : delayNanos;
+    }
+
     private final class PeriodicTimer implements Timer, Runnable {
         private final long intervalNanos;
         private final Runnable task;
@@ -78,8 +83,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
         }
 
         void scheduleNextRun() {
-            long delayNanos = intervalNanos - (System.nanoTime() - ORIGIN_NANOS) % intervalNanos;
-            executor.schedule(this, delayNanos + (delayNanos < intervalNanos / 2 ? intervalNanos : 0), TimeUnit.NANOSECONDS);
+            executor.schedule(this, computeAlignedDelay(intervalNanos), TimeUnit.NANOSECONDS);
         }
 
         @Override

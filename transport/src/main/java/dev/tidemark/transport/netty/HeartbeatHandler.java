@@ -1,33 +1,41 @@
 package dev.tidemark.transport.netty;
 
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the silence of one connection, and aborts a connection that stays silent. The dialing side pings. The
- * accepting side answers every ping, and also any other bytes, so a ping that waits behind a backlog is not missed.
+ * Measures the silence of one connection, and aborts a connection that stays silent. The dialing side pings: often
+ * while the peer is monitored, once a second while a write is unanswered, and otherwise rarely. The accepting side
+ * answers every ping, and also any other bytes, so a ping that waits behind a backlog is not missed.
  *
  * <p>Silence is counted in timer runs on the channel's thread, not read from a clock: a pause of this process counts
  * as one run, and is never blamed on the peer. Confined to that thread, except {@link #isResponsive}.
  */
-final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
-    private static final long IDLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final long ABORT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+final class HeartbeatHandler extends ChannelDuplexHandler {
     private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+    private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(20).toNanos();
+    private static final long DIALER_ABORT_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long ACCEPTOR_ABORT_NANOS = 3 * KEEPALIVE_INTERVAL_NANOS;
     private static final int HEARTBEATS_PER_TIMEOUT = 5;
 
     private final Connection connection;
     private final boolean dialer;
     private final long roundTripNanos;
-    private long intervalNanos = IDLE_INTERVAL_NANOS;
-    private long timeoutNanos = ABORT_TIMEOUT_NANOS;
+    private long intervalNanos = MAX_INTERVAL_NANOS;
+    private long timeoutNanos = DIALER_ABORT_NANOS;
+    private boolean monitored;
+    private boolean writtenSinceRead;
     private long graceNanos;
     private long silentNanos;
+    private long idleNanos;
     private long lastPongNanos = System.nanoTime();
     private @Nullable ChannelHandlerContext context;
     private @Nullable Future<?> timer;
@@ -53,17 +61,19 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
 
     /** Pings often enough to detect a silence of {@code timeout}, which counts from when the first answer is due. */
     void startMonitoring(Duration timeout) {
-        intervalNanos = Math.clamp(timeout.toNanos() / HEARTBEATS_PER_TIMEOUT, MIN_INTERVAL_NANOS, IDLE_INTERVAL_NANOS);
+        monitored = true;
+        intervalNanos = Math.clamp(timeout.toNanos() / HEARTBEATS_PER_TIMEOUT, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
         timeoutNanos = timeout.toNanos();
         graceNanos = roundTripNanos + intervalNanos;
         silentNanos = 0;
-        restartTimer();
+        cancelTimer();
+        scheduleCheck();
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext addedContext) {
         context = addedContext;
-        restartTimer();
+        scheduleCheck();
     }
 
     @Override
@@ -71,6 +81,12 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
         responsive = false;
         cancelTimer();
         inactiveContext.fireChannelInactive();
+    }
+
+    @Override
+    public void write(ChannelHandlerContext writeContext, Object message, ChannelPromise promise) {
+        writtenSinceRead = true;
+        writeContext.write(message, promise);
     }
 
     @Override
@@ -86,10 +102,12 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext readContext) {
         silentNanos = 0;
+        idleNanos = 0;
+        writtenSinceRead = false;
         if (!responsive) {
             responsive = true;
         }
-        if (!dialer && System.nanoTime() - lastPongNanos >= IDLE_INTERVAL_NANOS) {
+        if (!dialer && System.nanoTime() - lastPongNanos >= MAX_INTERVAL_NANOS) {
             sendPong();
         }
     }
@@ -105,30 +123,34 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void restartTimer() {
-        cancelTimer();
+    private void scheduleCheck() {
         ChannelHandlerContext current = context;
         if (current != null && current.channel().isActive()) {
-            timer = current.executor()
-                    .scheduleWithFixedDelay(
-                            () -> checkSilence(current), intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+            long delayNanos = ThreadEventLoop.computeAlignedDelay(intervalNanos);
+            timer = current.executor().schedule(() -> checkSilence(current), delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 
     private void checkSilence(ChannelHandlerContext current) {
+        boolean answerExpected = monitored || writtenSinceRead || connection.getUnsentBytes() > 0;
+        idleNanos += intervalNanos;
         if (graceNanos > 0) {
             graceNanos -= intervalNanos;
-        } else {
+        } else if (answerExpected) {
             silentNanos += intervalNanos;
         }
         responsive = silentNanos < timeoutNanos;
-        if (silentNanos >= Math.max(ABORT_TIMEOUT_NANOS, timeoutNanos)
-                && current.channel().isActive()) {
+        boolean expired =
+                dialer ? silentNanos >= Math.max(DIALER_ABORT_NANOS, timeoutNanos) : idleNanos >= ACCEPTOR_ABORT_NANOS;
+        if (expired && current.channel().isActive()) {
             // After a long cut, TCP would wait out its retransmission backoff and then deliver obsolete frames.
             current.channel().config().setOption(ChannelOption.SO_LINGER, 0);
             current.close();
-        } else if (dialer) {
+            return;
+        }
+        if (dialer && (answerExpected || idleNanos >= KEEPALIVE_INTERVAL_NANOS)) {
             connection.enqueueFrame(Frame.PING, _ -> {});
         }
+        scheduleCheck();
     }
 }
