@@ -12,7 +12,7 @@ Four kinds of traffic share each pair of nodes: heartbeats and credits, client r
 
 **Silence is counted in timer runs, not read from a clock.** With a clock, a node that resumes from its own pause finds every peer silent before it has read their answers. A timer with a fixed delay on the connection's thread runs once after a pause. The control lane has its own thread, so decoding a 100 MB request does not delay heartbeats.
 
-**Any received byte counts as a sign of life.** A ping on a bulk connection can wait behind 64 MB. The accepting side therefore acknowledges progress once a second by itself, and a connection is aborted after five silent seconds. The abort is a reset: a normal close would let TCP deliver obsolete requests after the heal.
+**Any received byte counts as a sign of life.** A ping on a bulk connection can wait behind 64 MB. The accepting side therefore acknowledges progress once a second by itself, and a connection with an unanswered write is aborted after five silent seconds. At first every connection pinged once a second; see [small machines](small-machines.md) for why an idle one now pings every 20 s. The abort is a reset: a normal close would let TCP deliver obsolete requests after the heal.
 
 **The first `isResponsive` is optimistic.** Heartbeats start on first use, because all pairs of a 200-node region would exchange over a million a second. A strict answer would refuse a gateway's first search, so a peer counts as responsive while the first attempt to connect is pending, for at most three heartbeat timeouts.
 

@@ -161,7 +161,10 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
             }
             if (!candidates.isEmpty()) {
                 subscribeToAny(candidates);
-            } else if (nowNanos - gaplessNanos > (isAnyRelayRestarting() ? RESTART_GRACE_NANOS : context.loop().scaleTimeout(GAP_DELAY_NANOS))) {
+            } else if (nowNanos - gaplessNanos
+                    > (isAnyRelayRestarting()
+                            ? RESTART_GRACE_NANOS
+                            : context.loop().scaleTimeout(GAP_DELAY_NANOS))) {
                 longest.ifPresent(relay -> restartAfterGap(relay.address()));
             }
         }

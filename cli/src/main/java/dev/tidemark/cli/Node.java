@@ -46,7 +46,8 @@ final class Node implements AutoCloseable {
                 new NettyTransport.Identity(config.clusterId(), spec), membership, config.settings(), metrics);
         resources.push(transport);
         for (Role role : spec.roles().stream().sorted().toList()) {
-            ThreadEventLoop loop = new ThreadEventLoop(role.toString(), config.settings().get(CoreSettings.TIMER_SCALE));
+            ThreadEventLoop loop =
+                    new ThreadEventLoop(role.toString(), config.settings().get(CoreSettings.TIMER_SCALE));
             resources.push(loop);
             // Epoch and member ids come from this generator, so two processes must not share a seed.
             SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());

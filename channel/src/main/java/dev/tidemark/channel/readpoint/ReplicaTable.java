@@ -70,7 +70,8 @@ final class ReplicaTable {
 
     boolean isLive(String node) {
         ReceivedReport received = reports.get(node);
-        return received != null && loop.getNanoTime() - received.nanoTime() < loop.scaleTimeout(LIVENESS_TIMEOUT.toNanos());
+        return received != null
+                && loop.getNanoTime() - received.nanoTime() < loop.scaleTimeout(LIVENESS_TIMEOUT.toNanos());
     }
 
     Map<String, List<ReplicaStatus>> getLiveReplicasByNode() {

@@ -139,7 +139,8 @@ final class ParentSelector {
         boolean pulling = upstreams.stream().anyMatch(source -> source.address().equals(parent));
         // A link heals for all relays at once. Without this delay each would pull until it had heard from the first.
         boolean awaitsStatus = !pulling
-                && context.loop().getNanoTime() - accessGainedNanos < context.loop().scaleTimeout(TAKEOVER_DELAY_NANOS)
+                && context.loop().getNanoTime() - accessGainedNanos
+                        < context.loop().scaleTimeout(TAKEOVER_DELAY_NANOS)
                 && currentPeers.stream()
                         .anyMatch(peer -> voters.indexOf(peer.address().node()) < voters.indexOf(self));
         if (access != Access.NONE && !awaitsStatus) {
@@ -216,7 +217,8 @@ final class ParentSelector {
     private boolean isHealthyLogNode(Source source) {
         return source.address().role() == Role.LOG
                 && source.status().canServe(log.getHeadSeqNo())
-                && context.loop().getNanoTime() - source.receivedNanos() < context.loop().scaleTimeout(DETOUR_POLL_SILENCE_NANOS);
+                && context.loop().getNanoTime() - source.receivedNanos()
+                        < context.loop().scaleTimeout(DETOUR_POLL_SILENCE_NANOS);
     }
 
     private static Comparator<Source> preferParent(@Nullable Address parent) {

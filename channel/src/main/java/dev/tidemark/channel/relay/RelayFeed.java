@@ -200,7 +200,9 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         }
         if (selection != null && !selection.gap()) {
             subscribeTo(selection.source().address());
-        } else if (selection != null && (nowNanos - gaplessNanos > context.loop().scaleTimeout(GAP_DELAY_NANOS) || isEmptyAndLocal(selection))) {
+        } else if (selection != null
+                && (nowNanos - gaplessNanos > context.loop().scaleTimeout(GAP_DELAY_NANOS)
+                        || isEmptyAndLocal(selection))) {
             restartAfterGap(selection.source().address());
         }
         upstream = describeUpstream();

@@ -95,7 +95,8 @@ final class FrameSender {
     }
 
     void sendHeartbeatIfDue(long headSeqNo) {
-        if (context.loop().getNanoTime() - lastSentNanos >= (isDrained() ? context.loop().scaleTimeout(HEARTBEAT_NANOS) : TAIL_PROBE_NANOS)) {
+        if (context.loop().getNanoTime() - lastSentNanos
+                >= (isDrained() ? context.loop().scaleTimeout(HEARTBEAT_NANOS) : TAIL_PROBE_NANOS)) {
             sendHeartbeat(headSeqNo);
         }
     }

@@ -22,6 +22,7 @@ public final class ProgressTracker {
     public ProgressTracker(EventLoop loop) {
         maxLagNanos = loop.scaleTimeout(MAX_LAG_NANOS);
     }
+
     private long requiredSeqNo;
 
     /** Records the heads of the group, and returns the members that do not lag. */

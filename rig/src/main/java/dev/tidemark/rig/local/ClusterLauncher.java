@@ -1,10 +1,10 @@
 package dev.tidemark.rig.local;
 
 import dev.tidemark.core.config.ClusterConfig;
+import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.home.consensus.ConsensusSettings;
 import dev.tidemark.rig.local.ClusterDirectory.State;
-import dev.tidemark.core.config.CoreSettings;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -23,7 +23,8 @@ import java.util.stream.Collectors;
  */
 record ClusterProcess(String clusterId, String name, long pid, Path logFile) {
     private static final Path SETSID = Path.of("/usr/bin/setsid");
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
     private static final int LOG_TAIL_BYTES = 4096;
 
@@ -61,12 +62,14 @@ record ClusterProcess(String clusterId, String name, long pid, Path logFile) {
     /** Returns whether {@code condition} held within {@code timeout}. */
     static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (!condition.getAsBoolean()) {
+        for (long pauseNanos = MIN_POLL_INTERVAL.toNanos();
+                !condition.getAsBoolean();
+                pauseNanos = Math.min(2 * pauseNanos, MAX_POLL_INTERVAL.toNanos())) {
             if (System.nanoTime() - deadlineNanos >= 0) {
                 return false;
             }
             boolean interrupted = Thread.interrupted();
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            LockSupport.parkNanos(pauseNanos);
             if (interrupted) {
                 Thread.currentThread().interrupt();
             }

@@ -29,7 +29,9 @@ final class PendingCalls implements AutoCloseable {
 
     PendingCalls(Executor ioExecutor, int timerScale) {
         timer = new HashedWheelTimer(
-                new DefaultThreadFactory("call-timeouts", true), TIMEOUT_RESOLUTION_MILLIS * timerScale, TimeUnit.MILLISECONDS);
+                new DefaultThreadFactory("call-timeouts", true),
+                TIMEOUT_RESOLUTION_MILLIS * timerScale,
+                TimeUnit.MILLISECONDS);
         this.ioExecutor = ioExecutor;
     }
 
