@@ -14,8 +14,8 @@ import org.apache.lucene.index.TieredMergePolicy;
 
 /** The Lucene settings for a writer that is refreshed ten times a second. See journal/shard-apply.md. */
 final class WriterConfigs {
-    /** With the default of 16 MB, every small merge rewrites the same few megabytes again. */
-    private static final double FLOOR_SEGMENT_MEGABYTES = 1;
+    /** A lower floor leaves more segments to search; a higher one merges the same small segments more often. */
+    private static final double FLOOR_SEGMENT_MEGABYTES = 4;
 
     private static final long LARGE_MERGE_BYTES = 32 << 20;
 
