@@ -1,0 +1,73 @@
+# Backfill
+
+## The problem
+A rebuild, a catch-up past retention, a new region and a shard that has lost every replica all need the same thing: copy
+documents in key order while the live stream changes them, in bounded memory, and resume after a crash or another gap.
+`models/backfill.pml` checks the protocol. The model keeps a version for every document and every tombstone until the
+end, and applies one chunk at a time. A real shard has 25 million documents, and must index on many cores with a round
+trip of 250 ms.
+
+## What is really needed for the comparison
+The obvious implementation looks up each chunk record's `seq_no` in Lucene and keeps all tombstones in a map. That needs a
+reader of the uncommitted documents, and memory that grows with the duration: 4,500 deletes/s for ten minutes is 2.7
+million ids. Three observations remove both.
+
+1. The live stream applies everything after `liveFromSeqNo`, so a chunk record after that position is skipped unread.
+2. A chunk is the exact state at its mark. Its record is outdated only if the live stream applied the same id *after* the
+   mark. Each request's minimum mark is the current live position, so only ids written during the last round trip matter.
+3. Only ids in the hash ranges that are being requested matter, since a later request has a later mark.
+
+So the "tombstones" are a small map of recent ids, pruned as chunks complete. If it passes 100,000 entries, the waiting
+chunks are requested again at a later mark. A lock per id makes comparison and write atomic; no lookup in Lucene is left,
+and in a shard that started empty a chunk's documents are plain appends.
+
+A chunk also waits until the live stream has passed its mark. The comparison does not need that (removing the wait fails
+no test, because the shard still waits for the highest mark before it is exact), but it lets the receiver check the
+source's history through the whole mark.
+
+## Pipelining without knowing the keys
+A source answers with a prefix of the requested range, so the next request's start is unknown until the answer arrives.
+Hashes are uniform, though: the first chunk shows the density, and from then on the shard requests consecutive slices
+that should fill 70% of a chunk. A slice that does not fit is completed by a second request. Chunks are accepted in cursor
+order and indexed in parallel. A node has 96 chunks of 512 KB in flight, about twice what 200 Mbit/s x 250 ms needs.
+
+## Who runs it
+There is no election. Each replica ranks the live replicas of its shard by documents copied, then by placement order,
+and runs the backfill if it comes first. Outdated reports can make two run; the one behind then stops. As soon as any
+replica is exact, the others copy its commit. The progress of a dead runner is not transferred: its successor starts from
+its own state.
+
+## Yielding CPU
+Chunks are indexed on their own pool, whose threads have nice value 9. Linux then gives them idle cores in full, and 12%
+of a contended one. That is the rule "what is left over, and at least a tenth" with no controller. The disk has no such
+priority; only the window bounds it. The effect on search latency has not been measured on dedicated machines.
+
+## Do the tests notice a missing rule?
+The simulation runs the real classes on real Lucene and compares every reported tick with a model. Each rule was removed
+in turn, with 10 seeds and 12 directed cases:
+
+| removed | failing seeds | failing cases |
+| --- | --- | --- |
+| the comparison with recent ids | 9 | 5 |
+| the check of the minimum mark | 9 | 4 |
+| home as the only source after a gap | 2 | 0 |
+| syncing a commit's segment files | 0 | 3 |
+| committing only at or before the point | 0 | 1 |
+| the history check | 0 | 1 |
+| the rescan after a gap | 0 | 0 |
+
+The last row was a hole in the tests: random faults rarely put a gap inside a backfill that then survives to the end.
+There is now a directed case for it.
+
+## Beside other systems
+| system | its approach | here |
+| --- | --- | --- |
+| Elasticsearch and OpenSearch cross-cluster replication | A follower shard mirrors one leader shard. When its retention lease has expired, an operator recreates it. | A shard is a hash range of the home store, so any layout can follow. Expiry starts a backfill of only the changed documents, and the old point serves meanwhile. |
+| `_reindex` and an alias | Copies a snapshot, and misses the writes made meanwhile. | The live stream starts first, and a generation is ready only when it is exact at a current tick. |
+| OpenSearch pull-based ingestion | A shard is tied to a stream partition. | One stream, filtered by hash range. |
+| Venice | Builds a numbered version beside the current one, and replays a time window over it. | The same numbered generations and per-region switch, but from an exact position. A region that is cut off holds up no other. |
+| Databus | A client that falls off the relay goes to a separate bootstrap service, and must tolerate repeats. | The store itself is the bootstrap source, and the shard rejects older records. |
+| DBLog, Debezium | Chunks are interleaved with the log between two markers, and keys changed in that window are dropped from the chunk. | The nearest relative: the map of recent ids is that window. Because a chunk carries its mark, it can use another connection with its own pacing. Permanent tombstones let a catch-up deliver deletes. |
+| CirrusSearch | Swaps, then replays. | Replays, then swaps, so no result goes backward. |
+| Vespa | Reindexes in place, and tombstones expire. | Two generations cost twice the disk, but no query sees a mix. |
+| nrtsearch | Replicas always copy segments. | Segments are copied only to restore a replica, and never over the WAN. |
