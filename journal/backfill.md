@@ -3,7 +3,7 @@
 ## The problem
 A rebuild, a catch-up past retention, a new region and a shard that has lost every replica all need the same thing: copy
 documents in key order while the live stream changes them, in bounded memory, and resume after a crash or another gap.
-`models/backfill.pml` checks the protocol. The model keeps a version for every document and every tombstone until the
+The protocol as first modelled keeps a version for every document and every tombstone until the
 end, and applies one chunk at a time. A real shard has 25 million documents, and must index on many cores with a round
 trip of 250 ms.
 
@@ -23,7 +23,7 @@ and in a shard that started empty a chunk's documents are plain appends.
 
 A chunk also waits until the live stream has passed its mark. The comparison does not need that (removing the wait fails
 no test, because the shard still waits for the highest mark before it is exact), but it lets the receiver check the
-source's history through the whole mark.
+source's history through the whole mark. `models/backfill.pml` checks this form of the protocol.
 
 ## Pipelining without knowing the keys
 A source answers with a prefix of the requested range, so the next request's start is unknown until the answer arrives.
