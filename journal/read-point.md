@@ -64,3 +64,16 @@ that `lag_ms` exceeds the true lag by up to a one-way delay plus the 100 ms prob
 
 The incarnation race needs a reply that is delayed across a whole restart, which the random schedule never produced.
 `ExchangeClientTest` scripts it instead.
+
+## A counterexample in the built register
+
+The Spin model of the register as built found a lost point that needs both restart paths. Tick t is on relays 0 and 1.
+Relay 0 rolls back and takes home's position as its floor, but no exchange has raised its register yet. Relay 1 then rolls
+back and merges relays 0 and 2, which are both below t.
+
+The proposed fix was to pass floors along in merge replies. It was rejected: when a whole region restarts during a
+catch-up, every relay would inherit home's position and the region would answer nothing until it had caught up. Instead
+a relay reports itself recovered only once its register has reached the floor, so the trace is two overlapping disk
+losses and health shows it. The same review showed that two *empty* disks can be detected, and that three empty relays
+would have served watermark 0. A merge now gives no floor when two registers are empty. Two relays rolled back to old
+disks at the same time remain undetectable without home.

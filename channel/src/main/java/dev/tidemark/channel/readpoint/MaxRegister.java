@@ -12,14 +12,14 @@ import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +76,11 @@ final class MaxRegister {
     /** Returns whether the relay's log has reached every point that was published before this process started. */
     boolean isRecovered() {
         return syncedTick.seqNo() >= floorSeqNo;
+    }
+
+    /** Returns whether the register is back at its floor. Until then, a second disk loss in the region is not covered. */
+    boolean hasReachedFloor() {
+        return isRecovered() && store.getDurableState().tick().seqNo() >= floorSeqNo;
     }
 
     void advanceSyncedTick(Tick tick) {
@@ -140,7 +145,12 @@ final class MaxRegister {
 
     private RegisterValue readValue() {
         RegisterState state = store.getDurableState();
-        return new RegisterValue(localNode, state.tick(), state.incarnations(), freshness.findLagNanos(state.tick()));
+        return new RegisterValue(
+                localNode,
+                state.tick(),
+                state.incarnations(),
+                !state.hasPublishedTick(),
+                freshness.findLagNanos(state.tick()));
     }
 
     /** Round 0 learns the previous incarnation number; the next round stores a higher one on both peers. */
@@ -151,31 +161,34 @@ final class MaxRegister {
                 .stream()
                 .filter(relay -> !relay.equals(localNode))
                 .toList();
-        Set<String> unmergedPeers = new HashSet<>(peers);
+        List<RegisterValue> values = new ArrayList<>(List.of(readValue()));
         for (String peer : peers) {
-            mergePeer(peer, incarnation, () -> {
-                unmergedPeers.remove(peer);
-                if (!unmergedPeers.isEmpty()) {
+            mergePeer(peer, incarnation, value -> {
+                values.add(value);
+                if (values.size() <= peers.size()) {
                     return;
                 }
                 if (incarnation == 0) {
                     mergePeers(store.getPendingState().getIncarnation(localNode) + 1);
-                } else {
-                    minimumIncarnation = incarnation;
+                    return;
+                }
+                minimumIncarnation = incarnation;
+                // Two empty registers may be the majority that held the point. Then only home can bound it.
+                if (values.stream().filter(RegisterValue::empty).count() < 2) {
                     offerFloor(store.getPendingState().tick().seqNo());
                 }
             });
         }
     }
 
-    private void mergePeer(String peer, long incarnation, Runnable onMerged) {
+    private void mergePeer(String peer, long incarnation, Consumer<RegisterValue> onMerged) {
         context.endpoint()
                 .call(new Address(peer, Role.RELAY), Lane.CONTROL, new RegisterMerge(incarnation), MERGE_TIMEOUT)
                 .whenCompleteAsync(
                         (value, failure) -> {
                             if (failure == null) {
                                 store.raise(value.tick(), value.incarnations());
-                                onMerged.run();
+                                onMerged.accept(value);
                             } else {
                                 context.loop()
                                         .schedule(MERGE_RETRY_DELAY, () -> mergePeer(peer, incarnation, onMerged));

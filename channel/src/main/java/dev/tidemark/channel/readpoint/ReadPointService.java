@@ -84,8 +84,8 @@ public final class ReadPointService implements RelayObserver {
                 .onRequest(
                         ReadinessProbe.class,
                         context.loop(),
-                        (_, _) -> CompletableFuture.completedFuture(
-                                new ReadinessProbe.Readiness(!service.isVoting() || service.register.isRecovered())));
+                        (_, _) -> CompletableFuture.completedFuture(new ReadinessProbe.Readiness(
+                                !service.isVoting() || service.register.hasReachedFloor())));
         if (service.isVoting()) {
             service.startVoting();
         }

@@ -29,12 +29,14 @@ final class RegisterProtocol {
      * The durable contents of one relay's register.
      *
      * @param incarnations by relay, as this relay knows them
+     * @param empty whether the relay has seen no published point since its disk was created
      * @param lagNanos the upper bound on the lag of {@code tick} when the reply was made, or null if none is known
      */
     record RegisterValue(
             String relay,
             Tick tick,
             Map<String, Long> incarnations,
+            boolean empty,
             @Nullable Long lagNanos) {
         long getIncarnation(String node) {
             return incarnations.getOrDefault(node, 0L);

@@ -27,6 +27,10 @@ record RegisterState(Tick tick, Map<String, Long> incarnations, Tick publishedTi
                 Math.max(replayFloorSeqNo, otherReplayFloorSeqNo));
     }
 
+    boolean hasPublishedTick() {
+        return publishedTick.seqNo() > 0;
+    }
+
     long getIncarnation(String relay) {
         return incarnations.getOrDefault(relay, 0L);
     }

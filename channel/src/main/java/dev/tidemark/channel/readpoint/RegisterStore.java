@@ -70,9 +70,13 @@ final class RegisterStore {
         }
     }
 
-    /** Raises the components that are safe at any older value. They are stored with the next write. */
+    /** Raises the components that are safe at any older value. After the first, they wait for the next write. */
     void raiseHints(Tick publishedTick, long replayFloorSeqNo) {
+        boolean wasEmpty = !pendingState.hasPublishedTick();
         pendingState = pendingState.raiseHints(publishedTick, replayFloorSeqNo);
+        if (wasEmpty && pendingState.hasPublishedTick()) {
+            requestWrite();
+        }
     }
 
     Optional<Catalog> findCatalog(long seqNo) {

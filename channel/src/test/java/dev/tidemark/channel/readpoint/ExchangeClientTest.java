@@ -60,7 +60,7 @@ class ExchangeClientTest {
         context.endpoint().onRequest(Exchange.class, context.loop(), (_, request) -> {
             candidates.add(request.candidate());
             Tick value = Tick.selectNewer(request.candidate(), SimulatedRegion.createTick(tickNumber));
-            return CompletableFuture.completedFuture(new RegisterValue(relay, value, incarnations, null));
+            return CompletableFuture.completedFuture(new RegisterValue(relay, value, incarnations, false, null));
         });
         return candidates;
     }

@@ -123,6 +123,24 @@ class ReadPointSimulationTest {
         assertThat(region.simulation.getNanoTime() - lastReadNanoTime).isGreaterThan(2_900_000_000L);
     }
 
+    @Test
+    void waitsForHomeWhenTwoRelaysAreWipedAtOnce() {
+        startRegion(6);
+        region.network.getProcess(RELAYS.get(2)).kill();
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.connected = false;
+        restartRelay(RELAYS.get(0), new SimulatedDisk());
+        restartRelay(RELAYS.get(1), new SimulatedDisk());
+        restartRelay(RELAYS.get(2), disks.get(RELAYS.get(2)));
+        INDEX_NODES.forEach(node -> region.network.getProcess(node).pause());
+        region.simulation.runFor(Duration.ofSeconds(2));
+        region.connected = true;
+        INDEX_NODES.forEach(node -> region.network.getProcess(node).resume());
+        region.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(violation).isNull();
+        assertThat(lastLagMs).isLessThan(500);
+    }
+
     private void startRegion(long seed) {
         region = new SimulatedRegion(seed);
         highestFinishedRead = Tick.ZERO;
