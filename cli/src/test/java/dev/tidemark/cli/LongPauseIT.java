@@ -15,9 +15,10 @@ class LongPauseIT {
     /** With a second log node dead, writes continue only if the paused one votes again without a restart. */
     @Test
     void keepsALeaderThatWasPausedForOverAMinuteInTheMajority() throws IOException, InterruptedException {
-        try (TestCluster cluster = TestCluster.start("long-pause", LocalClusterSpec.builder().regionCount(1))) {
+        try (TestCluster cluster =
+                TestCluster.start("long-pause", LocalClusterSpec.builder().regionCount(1))) {
             LocalCluster processes = cluster.getProcesses();
-            cluster.createIndex("idle", "{}");
+            cluster.execute(HOME, "PUT", "/idle", "{}");
             String pausedNode = cluster.findLeader();
             processes.pauseNode(pausedNode);
             try {

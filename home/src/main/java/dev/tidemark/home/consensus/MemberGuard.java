@@ -35,6 +35,11 @@ final class MemberGuard {
         floors = newFloors;
     }
 
+    /** Passes no further traffic. Ratis closes its log before its port. */
+    void expelMember() {
+        floors = null;
+    }
+
     @Nullable
     Floors getFloors() {
         return floors;

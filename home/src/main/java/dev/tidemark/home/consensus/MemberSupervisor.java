@@ -198,11 +198,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             reopenTimer.cancel();
         }
         if (stopped != null) {
-            try {
-                stopped.closeServer();
-            } catch (IOException e) {
-                LOG.warn("cannot close the Raft server: {}", e.toString());
-            }
+            stopped.closeServer();
         }
         driver.endLeadership(driver.getLeaderTerm());
         driver.deliverLeadershipLoss();

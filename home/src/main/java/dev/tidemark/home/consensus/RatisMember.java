@@ -115,8 +115,9 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         server.start();
     }
 
-    void closeServer() throws IOException {
-        server.close();
+    void closeServer() {
+        guard.expelMember();
+        RatisShutdown.closeServer(server, division);
     }
 
     MemberIdentity getIdentity() {
