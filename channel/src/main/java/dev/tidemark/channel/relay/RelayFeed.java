@@ -242,7 +242,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
                 return;
             }
             LOG.warn(
-                    "no source retains seqNo {}; restarting after seqNo {} from {}",
+                    "skipping seqNo {} to {}, which no source retains or no replica needs; continuing from {}",
                     headSeqNo + 1,
                     start.get().afterSeqNo(),
                     source.node());

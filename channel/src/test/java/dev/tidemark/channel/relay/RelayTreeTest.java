@@ -6,10 +6,17 @@ import dev.tidemark.channel.CheckedShard;
 import dev.tidemark.channel.FaultyDisk;
 import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.channel.TestHistory;
+import dev.tidemark.channel.backfill.BackfillChunk;
+import dev.tidemark.channel.backfill.BackfillClient;
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.record.HashRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +82,31 @@ class RelayTreeTest {
         channel.runWrites(Duration.ofSeconds(2));
         assertThat(channel.getLink("eu-3").routeToHome()).isEmpty();
         assertThat(channel.getLink("eu-3").parentRegion()).isEqualTo("home");
+    }
+
+    @Test
+    void sendsBackfillsThroughTheWanRelayOfEachLink() {
+        SimulatedChannel channel = new SimulatedChannel(13, Map.of(), 3, "eu", "asia").startNodes();
+        BackfillClient client =
+                new BackfillClient(channel.network.startRole("eu-index", Role.INDEX, Settings.DEFAULTS));
+        BackfillRequest request = new BackfillRequest(1, HashRange.ALL, 0, 0, 1000);
+        channel.cutLinks("eu", "home");
+        channel.getDisk("eu-1").setFull(true);
+        channel.runWrites(Duration.ofSeconds(3));
+        CompletableFuture<BackfillChunk> routed = client.fetchFromHome(request);
+        channel.simulation.runFor(SECOND);
+        assertThat(routed).isCompleted();
+        assertThat(List.of("eu-2", "asia-1"))
+                .allMatch(relay ->
+                        channel.getLink(relay).bulkWanBytes() == routed.join().payload().length);
+
+        channel.cutLinks("eu", "home", "asia");
+        CompletableFuture<BackfillChunk> failed = client.fetchFromHome(request);
+        channel.waitUntil(failed::isDone, Duration.ofSeconds(2));
+        assertThat(failed.exceptionNow())
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        error -> assertThat(error.getStatus()).isEqualTo(503));
     }
 
     @Test
