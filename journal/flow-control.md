@@ -36,6 +36,10 @@ With four closed-loop bulk loaders for 30 s, in the same simulation:
 | 1,500, 250 ms | 1,493 | 0.8 s | 1.6 s |
 | 3,000, 500 ms | 2,880 | 1.0 s | 1.9 s |
 
+On real processes (two regions 250 ms apart, one run on an overloaded machine), an unthrottled
+load held `lag_ms` between 0.4 and 1.8 s while the rate followed the index nodes from 2,000 to 10,700 writes/s. Its first
+seconds did not: the freshly started index nodes showed no progress for 4.5 s, and lag reached 5.5 s with home already
+at `write.min_rate`. No admission rule helps against a stall.
 
 ## Details that follow from the rules
 

@@ -63,6 +63,32 @@ documents and beyond. A scan for changes only passed about 1.8 million ids per s
 
 ## The ceiling
 
+Three log nodes as separate processes (`-XX:ActiveProcessorCount=8`, 4 GB heap, one shared disk), one client on the
+node transport, no regions. Listings of about 900 bytes; the mix is the standard one, with 64 bulks of 100 in flight
+plus single writes. Other work kept the load average of the 32-core machine at 36 to 166, so every figure is a lower
+bound, and the ceiling on idle 8-core machines is still to be measured.
+
+| run | load average | saved writes/s | acknowledgement p50 / p99 |
+| --- | --- | --- | --- |
+| Load of 2 million, with a profiler | 36 | 56,000 | 73 / 668 ms |
+| Load of 3 million | 50 | 93,000 | 61 / 174 ms |
+| Mix, unthrottled | 57 | 105,000 | 40 / 109 ms |
+| Mix, unthrottled | 55 | 42,000 | 160 / 495 ms |
+| Mix, unthrottled, two runs | 120, 166 | 8,900 and 5,500 | 0.6 / 2.7 s and 1.3 / 2.1 s |
+| Mix at 30,000/s, three runs | 39, 44, 59 | 30,000 | 11 / 73, 10 / 50 and 124 / 732 ms |
+
+CPU time varied far less than throughput. Per write of the unthrottled mix, on the leader:
+
+| stage | µs | limit if it had its cores to itself |
+| --- | --- | --- |
+| Serial step | 3.5-4.3 | 230,000 writes/s or more |
+| Store writer, one thread | 9-12 | 80,000-110,000 writes/s; 156,000 when run alone |
+| Workers | 35-39 | |
+| RocksDB flush and compaction | 10-25 | |
+| Whole leader | 68-95 | 85,000-118,000 writes/s on 8 cores |
+
+So the sequencer is not the limit. The store's writer thread and the leader's total CPU both sit near 100,000 writes/s,
+with no slack. The first things to try are decoding batches off the writer thread, and a fast path for ISO dates.
 
 ## Bugs and wrong guesses
 

@@ -38,7 +38,7 @@ public final class HomeRole implements AutoCloseable {
     private final int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 2, 12);
     private final SecureRandom random = new SecureRandom();
     private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
-    private final ThreadEventLoop sequencerLoop = new ThreadEventLoop("home-sequencer");
+    private final ThreadEventLoop sequencerLoop;
     private final ExecutorService workers;
     private final HomeChannel channel;
     private final DocumentStore store;
@@ -50,6 +50,7 @@ public final class HomeRole implements AutoCloseable {
 
     private HomeRole(RoleContext context, Path directory) {
         this.context = context;
+        sequencerLoop = new ThreadEventLoop("home-sequencer", context.settings().get(CoreSettings.TIMER_SCALE));
         // The sequencer bounds the queue, by its slices and its uncommitted batches.
         workers = new ThreadPoolExecutor(
                 workerCount,

@@ -25,6 +25,7 @@ public final class FlowControl {
     private final CommitTimeline timeline;
     private final double minimumRate;
     private final double tickInterval;
+    private final double silenceTimeout;
     private final double initialRate;
     private final long startNanos;
     private final Map<String, RegionRateLimit> regionLimits = new LinkedHashMap<>();
@@ -32,7 +33,8 @@ public final class FlowControl {
     private double refillTime;
     private volatile double rateLimit = Double.POSITIVE_INFINITY;
 
-    public FlowControl(EventLoop loop, CommitTimeline timeline, Settings settings) {
+    public FlowControl(EventLoop loop, CommitTimeline timeline, Settings settings, Duration silenceTimeout) {
+        this.silenceTimeout = silenceTimeout.toNanos() / NANOS_PER_SECOND;
         this.loop = loop;
         this.timeline = timeline;
         minimumRate = settings.get(HomeSettings.MIN_WRITE_RATE);
@@ -66,7 +68,8 @@ public final class FlowControl {
         regionLimits
                 .computeIfAbsent(
                         region,
-                        _ -> new RegionRateLimit(tickInterval, UNMEASURED_CAPACITY_RATIO * minimumRate, initialRate))
+                        _ -> new RegionRateLimit(
+                                tickInterval, silenceTimeout, UNMEASURED_CAPACITY_RATIO * minimumRate, initialRate))
                 .updateProgress(progress);
         refillBudget();
     }

@@ -12,7 +12,6 @@ import java.util.Deque;
  * double before the region has shown that it keeps up, which bounds the backlog at the start of a bulk load too.
  */
 final class RegionRateLimit {
-    private static final double SILENCE_TIMEOUT = 1.5;
     private static final double TARGET_QUEUEING_DELAY = 0.6;
     private static final double SATURATED_QUEUEING_DELAY = 0.4;
     private static final double CORRECTION_TIME = 0.5;
@@ -37,6 +36,7 @@ final class RegionRateLimit {
 
     private final Deque<Progress> samples = new ArrayDeque<>();
     private final double tickInterval;
+    private final double silenceTimeout;
     private final double minimumCapacity;
     private double capacity;
     private double linkDelay = MAX_LINK_DELAY;
@@ -44,17 +44,16 @@ final class RegionRateLimit {
     private double limit = Double.POSITIVE_INFINITY;
 
     /** The capacity estimate starts at {@code initialCapacity}, and does not decay below {@code minimumCapacity}. */
-    RegionRateLimit(double tickInterval, double minimumCapacity, double initialCapacity) {
+    RegionRateLimit(double tickInterval, double silenceTimeout, double minimumCapacity, double initialCapacity) {
         this.tickInterval = tickInterval;
+        this.silenceTimeout = silenceTimeout;
         this.minimumCapacity = minimumCapacity;
         this.capacity = Math.max(minimumCapacity, initialCapacity);
     }
 
     /** Returns the limit as of the last report, which may be negative; infinity if the region has become silent. */
     double getLimit(double time) {
-        return samples.isEmpty() || time - samples.getLast().time() > SILENCE_TIMEOUT
-                ? Double.POSITIVE_INFINITY
-                : limit;
+        return samples.isEmpty() || time - samples.getLast().time() > silenceTimeout ? Double.POSITIVE_INFINITY : limit;
     }
 
     void updateProgress(Progress progress) {
@@ -86,7 +85,7 @@ final class RegionRateLimit {
         // A backlog that ages faster than time passes belongs to a shard that has restarted from an older position.
         boolean restarted = samples.isEmpty()
                 ? progress.backlogAge() > MAX_INITIAL_LIVE_BACKLOG_AGE
-                : elapsed > SILENCE_TIMEOUT
+                : elapsed > silenceTimeout
                         || progress.backlogAge() - samples.getLast().backlogAge() > elapsed + RECOVERED_BACKLOG_AGE;
         boolean wasRecovering = recovering;
         recovering = (recovering || restarted) && progress.backlogAge() >= RECOVERED_BACKLOG_AGE;

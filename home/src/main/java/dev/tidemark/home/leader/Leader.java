@@ -22,6 +22,7 @@ final class Leader {
     /** On an idle log, the probes of this interval share one barrier entry. Otherwise they share the next batch. */
     private static final Duration PROBE_BARRIER_INTERVAL = Duration.ofMillis(20);
 
+    private final Duration probeBarrierInterval;
     private final Proposer proposer;
     private final FlowControl flowControl;
     private final Sequencer sequencer;
@@ -31,10 +32,13 @@ final class Leader {
 
     /** Opens the term after {@code applied}, all of which {@code store} must show. */
     Leader(LeaderTerm term, AppliedState applied, DocumentReader store, CommitTimeline timeline) {
+        // Barriers are most of an idle log's CPU time, so their interval grows about twice as fast as timer_scale.
+        probeBarrierInterval = Duration.ofNanos(2 * term.loop().scaleTimeout(PROBE_BARRIER_INTERVAL.toNanos()))
+                .minus(PROBE_BARRIER_INTERVAL);
         proposer = new Proposer(term, applied, this::stopLeading);
-        flowControl = new FlowControl(term.loop(), timeline, term.settings());
-        sequencer = new Sequencer(term, proposer, store, flowControl);
         regions = new RegionMonitor(term.loop());
+        flowControl = new FlowControl(term.loop(), timeline, term.settings(), regions.getSilenceTimeout());
+        sequencer = new Sequencer(term, proposer, store, flowControl);
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
         catalogService = new CatalogService(term, proposer, regions::isReachable);
     }
@@ -64,7 +68,7 @@ final class Leader {
     CompletableFuture<CommitPosition> probeCommitPosition() {
         CommitPosition position = new CommitPosition(
                 proposer.getAppendedSeqNo(), proposer.getCatalog().history());
-        return proposer.awaitCommit(PROBE_BARRIER_INTERVAL).thenApply(_ -> position);
+        return proposer.awaitCommit(probeBarrierInterval).thenApply(_ -> position);
     }
 
     void acceptReport(RegionStatus status) {

@@ -20,19 +20,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest report of every relay in this term, combined by region. Confined to the term's event loop. */
 final class RegionMonitor {
-    private static final Duration RECENT_REPORT_AGE = Duration.ofSeconds(1);
-    private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(3);
+    /** Exceeds the interval between two reports of one relay, which {@code timer_scale} multiplies. */
+    private static final Duration REPORT_GAP = Duration.ofMillis(500);
+
     private static final long MAX_LIVE_LAG_MS = 3_000;
 
     private record Report(RegionStatus status, long nanoTime) {}
 
     private final EventLoop loop;
     private final long startNanos;
+    private final Duration recentReportAge;
+    private final Duration unreachableTimeout;
     private final Map<String, Map<String, Report>> reportsByRegion = new HashMap<>();
 
     RegionMonitor(EventLoop loop) {
         this.loop = loop;
         startNanos = loop.getNanoTime();
+        recentReportAge = REPORT_GAP.plusNanos(loop.scaleTimeout(REPORT_GAP.toNanos()));
+        unreachableTimeout = recentReportAge.plusSeconds(2);
+    }
+
+    /** Returns how long a region may send no report before flow control disregards it. */
+    Duration getSilenceTimeout() {
+        return recentReportAge.plus(REPORT_GAP);
     }
 
     void addReport(RegionStatus status) {
@@ -43,8 +53,8 @@ final class RegionMonitor {
 
     /** At the start of a term every region counts as reachable, because its reports may be on their way. */
     boolean isReachable(String region) {
-        return loop.getNanoTime() - startNanos < UNREACHABLE_TIMEOUT.toNanos()
-                || !listUsableReports(region, UNREACHABLE_TIMEOUT).isEmpty();
+        return loop.getNanoTime() - startNanos < unreachableTimeout.toNanos()
+                || !listUsableReports(region, unreachableTimeout).isEmpty();
     }
 
     /** Returns the report with the newest read point, however old it is. */
@@ -58,7 +68,7 @@ final class RegionMonitor {
 
     /** Returns the position that the region's most advanced relay has received. */
     long getReceivedSeqNo(String region) {
-        return listUsableReports(region, RECENT_REPORT_AGE).stream()
+        return listUsableReports(region, recentReportAge).stream()
                 .mapToLong(report -> report.status().link().receivedSeqNo())
                 .reduce(0, Math::max);
     }
@@ -81,7 +91,7 @@ final class RegionMonitor {
         Collection<Report> reports = listReports(region);
         Long lagMs = computeLagMs(reports);
         State state;
-        if (listUsableReports(region, UNREACHABLE_TIMEOUT).isEmpty()) {
+        if (listUsableReports(region, unreachableTimeout).isEmpty()) {
             state = State.UNREACHABLE;
         } else if (collectShardPositions(region, catalog).containsValue(-1L)) {
             state = State.BACKFILLING;
@@ -116,7 +126,7 @@ final class RegionMonitor {
                 .forEach(index -> activeGenerations.put(
                         index.id(), index.getActiveGeneration(region).number()));
         Map<ShardId, Long> positions = new HashMap<>();
-        for (Report report : listUsableReports(region, RECENT_REPORT_AGE)) {
+        for (Report report : listUsableReports(region, recentReportAge)) {
             report.status().replicas().values().stream()
                     .flatMap(List::stream)
                     .filter(replica -> replica.state() != ReplicaStatus.State.FAILED
