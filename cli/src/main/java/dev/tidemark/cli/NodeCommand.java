@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -44,6 +45,9 @@ final class NodeCommand implements Callable<Integer> {
                 .findNode(nodeName)
                 .orElseThrow(() -> new IllegalArgumentException(configFile + " has no node [" + nodeName + "]; it has "
                         + config.topology().nodes().stream().map(NodeSpec::name).toList()));
+        // Lucene and gRPC log through java.util.logging.
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
         Logger logger = LoggerFactory.getLogger(NodeCommand.class);
         // After a bug, the state in memory cannot be trusted. A restart recovers from the disk and the peers.
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
