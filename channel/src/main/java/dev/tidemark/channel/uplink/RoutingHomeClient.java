@@ -24,6 +24,9 @@ public final class RoutingHomeClient implements HomeClient {
     /** No heartbeat covers a routed call, so a node that is silent this long stops being the presumed leader. */
     private static final Duration MAX_ROUTED_SILENCE = Duration.ofMillis(1500);
 
+    /** Long enough for the region's relays to find a route through another region. */
+    private static final Duration MAX_UNREACHABLE_TIME = Duration.ofSeconds(3);
+
     private final RoleContext context;
     private volatile String presumedLeader = "";
     private volatile List<String> routeToHome = List.of();
@@ -71,6 +74,7 @@ public final class RoutingHomeClient implements HomeClient {
         private final boolean idempotent;
         private final Duration timeout;
         private final long deadlineNanos;
+        private volatile long reachableNanos = context.loop().getNanoTime();
         private volatile boolean redirected;
 
         Call(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
@@ -90,9 +94,15 @@ public final class RoutingHomeClient implements HomeClient {
             }
             Address target = selectTarget();
             if (target == null) {
-                context.loop().schedule(RETRY_DELAY, this::startAttempt);
+                if (context.loop().getNanoTime() - reachableNanos > MAX_UNREACHABLE_TIME.toNanos()) {
+                    result.completeExceptionally(ApiException.unavailable(
+                            "home is unreachable from region [" + context.node().region() + "]"));
+                } else {
+                    context.loop().schedule(RETRY_DELAY, this::startAttempt);
+                }
                 return;
             }
+            reachableNanos = context.loop().getNanoTime();
             CompletableFuture<R> attempt = watchAttempt(
                     context.endpoint().call(target, lane, request, Duration.ofNanos(remainingNanos)), target);
             attempt.whenComplete((response, failure) -> {

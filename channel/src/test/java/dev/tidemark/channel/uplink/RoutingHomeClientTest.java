@@ -75,7 +75,7 @@ class RoutingHomeClientTest {
     @Test
     void usesTheRouteOnlyWhileNoLogNodeIsResponsive() {
         channel.cutLinks("eu", "home");
-        assertThat(runUntilDone(callLeader(false), 11_000)).isCompletedExceptionally();
+        assertThat(runUntilDone(callLeader(false), 3500)).isCompletedExceptionally();
         client.setRouteToHome(List.of("asia-1"));
         assertThat(runUntilDone(callLeader(false), 600)).isCompleted();
         channel.healLinks();
