@@ -13,7 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Proposes mappings from the first rows of a file. */
 final class MappingProposal {
     /** A few bad cells must show as rejected rows, not turn a column of numbers into text. */
-    private static final double MIN_MATCHING_RATIO = 0.8;
+    private static final double MIN_MATCHING_RATIO = 0.6;
 
     private static final int MAX_KEYWORD_LENGTH = 256;
     /** Codes such as postal codes and long serial numbers, which a number would alter. */
