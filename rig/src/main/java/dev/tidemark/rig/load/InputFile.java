@@ -29,6 +29,7 @@ public final class InputFile implements Closeable {
     private static final int PREFIX_LENGTH = 1 << 16;
     private static final int MAX_SAMPLED_ROWS = 10_000;
     private static final long MAX_SAMPLED_BYTES = 16 << 20;
+    private static final Pattern COMMENTED_JSON = Pattern.compile("(?:\\s*+(?://|/\\*|#|```).*+){1,20}\\s*+[\\[{]");
     private static final Pattern JSON_VALUES = Pattern.compile("\\s*(\\[\\s*[\\[\\]{\"]|\\{\\s*[\r\n])");
 
     private final Path path;
@@ -74,6 +75,12 @@ public final class InputFile implements Closeable {
         }
         if (prefix.indexOf('\0') >= 0) {
             throw new CharacterCodingException();
+        }
+        if (prefix.isBlank()) {
+            throw new IOException("the file is empty");
+        }
+        if (COMMENTED_JSON.matcher(prefix).lookingAt()) {
+            throw new IOException("the JSON is preceded by a comment or a code fence; remove it");
         }
         if (JSON_VALUES.matcher(prefix).lookingAt()) {
             return new JsonRowReader.Values(text);

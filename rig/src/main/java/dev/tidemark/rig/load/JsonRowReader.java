@@ -40,7 +40,7 @@ final class JsonRowReader {
                     try {
                         return toRow(lineNumber, READER.readTree(line));
                     } catch (JacksonException e) {
-                        return new Row.Rejected(lineNumber, "invalid JSON: " + e.getOriginalMessage());
+                        return new Row.Rejected(lineNumber, "invalid JSON: " + describeSyntaxError(e));
                     }
                 }
             }
@@ -75,10 +75,15 @@ final class JsonRowReader {
                 throw e.getCause();
             } catch (JacksonException e) {
                 throw new IOException(
-                        "line " + parser.currentLocation().getLineNr() + ": invalid JSON: " + e.getOriginalMessage(),
+                        "line " + parser.currentLocation().getLineNr() + ": invalid JSON: " + describeSyntaxError(e),
                         e);
             }
         }
+    }
+
+    /** Leaves out the parser's advice to programmers. */
+    private static String describeSyntaxError(JacksonException failure) {
+        return failure.getOriginalMessage().replaceFirst(": enable `.*", "");
     }
 
     private static Row toRow(long lineNumber, JsonNode value) {
