@@ -64,6 +64,10 @@ public final class Benchmark {
 
     private boolean runPhases(PrintWriter output) throws IOException, InterruptedException {
         RunEvents events = new RunEvents(options, context.targets(), context.openHome(), context.log());
+        if (options.processIndex == 0 && !options.skipLoad) {
+            createIndex();
+        }
+        context.group().awaitBarrier();
         long loadStartNanos = System.nanoTime();
         PartitionState state = prepareListings();
         Report report = new Report(context, (System.nanoTime() - loadStartNanos) / 1e9);
@@ -117,10 +121,6 @@ public final class Benchmark {
 
     /** Returns once every region holds all listings. The result is null in a process that does not write. */
     private @Nullable PartitionState prepareListings() throws IOException {
-        if (options.processIndex == 0 && !options.skipLoad) {
-            createIndex();
-        }
-        context.group().awaitBarrier();
         Partition partition = context.assignment().partition();
         PartitionState state =
                 partition == null ? null : options.skipLoad ? restoreState(partition) : loadListings(partition);
