@@ -26,10 +26,14 @@ class DemoIT {
         Path directory = TestCluster.createEmptyDirectory("demo");
         temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
         outputFile = directory.resolve("output.txt");
-        ProcessBuilder builder = new ProcessBuilder("../bin/tidemark", "demo", "--listings=1000", "--write-rate=50", "--search-rate=10")
+        ProcessBuilder builder = new ProcessBuilder(
+                        "../bin/tidemark", "demo", "--listings=1000", "--write-rate=50", "--search-rate=10")
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile());
-        builder.environment().put("TIDEMARK_JAVA_OPTS", "-Djava.io.tmpdir=" + Path.of("").toAbsolutePath().relativize(temporaryDirectory));
+        builder.environment()
+                .put(
+                        "TIDEMARK_JAVA_OPTS",
+                        "-Djava.io.tmpdir=" + Path.of("").toAbsolutePath().relativize(temporaryDirectory));
         demo = builder.start();
     }
 

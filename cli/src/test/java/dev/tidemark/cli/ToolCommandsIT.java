@@ -45,7 +45,9 @@ class ToolCommandsIT {
                 "--dir=" + cluster.getProcesses().getDirectory());
         JsonNode report = Json.MAPPER.readTree(output.lines().toList().getLast());
         for (String check : List.of("max_lag", "lag_bound", "hit_query", "hit_state", "sampled_write", "final_state")) {
-            assertThat(report.at("/checks/" + check + "/checked").asLong()).as(check).isPositive();
+            assertThat(report.at("/checks/" + check + "/checked").asLong())
+                    .as(check)
+                    .isPositive();
         }
         assertThat(report.at("/rebuild/seconds_by_region")).hasSize(2);
         assertThat(report.at("/outage/catch_up_s").isNumber()).isTrue();
@@ -55,21 +57,41 @@ class ToolCommandsIT {
 
     @Test
     void loadsFileThenRebuildsItsIndex() throws IOException {
-        String url = "--url=" + cluster.getProcesses().getEndpoints().getRegion(REMOTE).gateways().getFirst();
-        Path file = Files.writeString(directory.resolve("items.csv"), "id;title;price\n1;oak desks;1,5\n2;red chair;20\n3;lamp\n2;blue chair;30\n");
+        String url = "--url="
+                + cluster.getProcesses()
+                        .getEndpoints()
+                        .getRegion(REMOTE)
+                        .gateways()
+                        .getFirst();
+        Path file = Files.writeString(
+                directory.resolve("items.csv"),
+                "id;title;price\n1;oak desks;1,5\n2;red chair;20\n3;lamp\n2;blue chair;30\n");
         assertThat(runCommand(1, "load --index items", url, file.toString()))
                 .contains("line 4 rejected", "3 saved (1 replaced the same id), 1 rejected");
-        assertThat(cluster.execute(REMOTE, "GET", "/items/_doc/2", "").at("/_source/price").asInt()).isEqualTo(30);
+        assertThat(cluster.execute(REMOTE, "GET", "/items/_doc/2", "")
+                        .at("/_source/price")
+                        .asInt())
+                .isEqualTo(30);
 
-        Path mappings = Files.writeString(directory.resolve("mappings.json"), "{\"properties\": {\"title\": {\"type\": \"text\", \"analyzer\": \"english\"}}}");
-        assertThat(runCommand(0, "rebuild --index items --shards 3 --cutover manual --limit 100mbit", url, "--mappings=" + mappings))
+        Path mappings = Files.writeString(
+                directory.resolve("mappings.json"),
+                "{\"properties\": {\"title\": {\"type\": \"text\", \"analyzer\": \"english\"}}}");
+        assertThat(runCommand(
+                        0,
+                        "rebuild --index items --shards 3 --cutover manual --limit 100mbit",
+                        url,
+                        "--mappings=" + mappings))
                 .contains("generation 2 is ready");
         assertThat(runCommand(0, "rebuild --index items --switch", url)).contains("generation 2 is active");
-        assertThat(cluster.execute(REMOTE, "POST", "/items/_count", "{\"query\": {\"match\": {\"title\": \"desk\"}}}").path("count").asInt()).isEqualTo(1);
+        assertThat(cluster.execute(REMOTE, "POST", "/items/_count", "{\"query\": {\"match\": {\"title\": \"desk\"}}}")
+                        .path("count")
+                        .asInt())
+                .isEqualTo(1);
         assertThat(runCommand(0, "status", url)).containsPattern("us-west .*items=2");
 
         Files.writeString(mappings, "{\"properties\": {\"title\": {\"type\": \"long\"}}}");
-        assertThat(runCommand(1, "rebuild --index items", url, "--mappings=" + mappings)).contains("ended as failed");
+        assertThat(runCommand(1, "rebuild --index items", url, "--mappings=" + mappings))
+                .contains("ended as failed");
         runCommand(0, "rebuild --index items --cutover manual --no-wait", url);
         assertThat(runCommand(0, "rebuild --index items --abort", url)).contains("aborted");
     }
@@ -79,8 +101,11 @@ class ToolCommandsIT {
         arguments.addAll(List.of(furtherArguments));
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output, true);
-        int exitCode = Tidemark.createCommandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
-        assertThat(exitCode).as("exit code of %s, which printed:%n%s", arguments, output).isEqualTo(expectedExitCode);
+        int exitCode =
+                Tidemark.createCommandLine().setOut(writer).setErr(writer).execute(arguments.toArray(String[]::new));
+        assertThat(exitCode)
+                .as("exit code of %s, which printed:%n%s", arguments, output)
+                .isEqualTo(expectedExitCode);
         return output.toString();
     }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Owns the I/O threads of an asynchronous HTTP/1.1 client. Futures complete on those threads. Thread-safe. */
 public final class RestClient implements AutoCloseable {
-    private static final int MAX_CONNECTIONS_PER_GATEWAY = 512;
+    private static final int MAX_CONNECTIONS_PER_GATEWAY = 2_048;
 
     private final EventLoopGroup eventLoops;
     private final int threadCount;

@@ -115,7 +115,7 @@ class DocumentReaderTest {
                 "1,desk,20 | --columns",
                 "a,b,a | two columns are named [a]",
                 "a,b | no records",
-"'// note\n[{}]' | comment",
+                "'// note\n[{}]' | comment",
                 "[{\"a\":1},{ | line 1: invalid JSON",
                 "{\"items\":[{},{}]} | array of objects in [items]",
                 "{\"index\":{}} | _bulk"
