@@ -94,7 +94,8 @@ public final class RoutingHomeClient implements HomeClient {
             }
             Address target = selectTarget();
             if (target == null) {
-                if (context.loop().getNanoTime() - reachableNanos > MAX_UNREACHABLE_TIME.toNanos()) {
+                if (context.loop().getNanoTime() - reachableNanos
+                        > context.loop().scaleTimeout(MAX_UNREACHABLE_TIME.toNanos())) {
                     result.completeExceptionally(ApiException.unavailable(
                             "home is unreachable from region [" + context.node().region() + "]"));
                 } else {
