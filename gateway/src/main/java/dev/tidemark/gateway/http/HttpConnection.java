@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * One client connection, confined to its I/O thread. Pipelined reads run concurrently, any other request runs alone,
@@ -77,7 +79,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug("Closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
+        LOG.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
+                .setCause(cause)
+                .log("Closing the HTTP connection from {}", context.channel().remoteAddress());
         context.close();
     }
 

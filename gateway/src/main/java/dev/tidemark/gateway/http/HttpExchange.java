@@ -148,7 +148,7 @@ final class HttpExchange {
         CompletableFuture<RestResponse> result;
         try {
             result = callHandler(admitted);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             result = CompletableFuture.failedFuture(e);
         }
         RequestBudget.Reservation share = admitted.reservation();
