@@ -31,6 +31,10 @@ Hashes are uniform, though: the first chunk shows the density, and from then on 
 that should fill 70% of a chunk. A slice that does not fit is completed by a second request. Chunks are accepted in cursor
 order and indexed in parallel. A node has 96 chunks of 512 KB in flight, about twice what 200 Mbit/s x 250 ms needs.
 
+The first estimator divided by each chunk's size over the limit. With 1 MB documents and a test's 400-byte limit, one
+document shrank the slices by a factor of thousands, nearly every request came back empty, and 1,100 documents had not
+arrived after three minutes. A chunk now counts as at most full.
+
 ## Who runs it
 There is no election. Each replica ranks the live replicas of its shard by documents copied, then by placement order,
 and runs the backfill if it comes first. Outdated reports can make two run; the one behind then stops. As soon as any

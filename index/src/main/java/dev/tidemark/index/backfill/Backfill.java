@@ -193,7 +193,7 @@ public final class Backfill {
         }
         HashRange remainder = new HashRange(range.end(), slice.range.end());
         double fillRatio = (double) RecordCodec.getDecodedSize(chunk.payload()) / environment.chunkBytes();
-        sizer.recordReceivedChunk(range.getWidth(), remainder.getWidth() > 0 ? Math.max(fillRatio, 1) : fillRatio);
+        sizer.recordReceivedChunk(range.getWidth(), remainder.getWidth() > 0 ? 1 : fillRatio);
         slice.range = range;
         slice.chunk = chunk;
         if (remainder.getWidth() > 0) {

@@ -5,6 +5,9 @@ final class ChunkSizer {
     /** Leaves room for variance, because a range that does not fit costs another round trip. */
     private static final double TARGET_FILL_RATIO = 0.7;
 
+    /** Bounds the growth of the width after empty chunks. */
+    private static final double MIN_FILL_RATIO = 0.05;
+
     private static final double DECAY = 0.8;
 
     private double recentWidth;
@@ -12,10 +15,13 @@ final class ChunkSizer {
     private long indexedWidth;
     private long indexedDocumentCount;
 
-    /** Records a received chunk that used {@code fillRatio} of the limit on its size. */
+    /**
+     * Records a received chunk that used {@code fillRatio} of the limit on its size. A document above the limit counts
+     * as one full chunk, because a narrower range would not split it.
+     */
     void recordReceivedChunk(long width, double fillRatio) {
         recentWidth = recentWidth * DECAY + (double) width;
-        recentFill = recentFill * DECAY + Math.max(fillRatio, 0.05);
+        recentFill = recentFill * DECAY + Math.clamp(fillRatio, MIN_FILL_RATIO, 1);
     }
 
     void recordIndexedChunk(long width, int documentCount) {

@@ -1,0 +1,94 @@
+package dev.tidemark.cli;
+
+import static dev.tidemark.cli.TestCluster.HOME;
+import static dev.tidemark.cli.TestCluster.waitFor;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.rig.local.LocalClusterSpec;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rebuilds while documents change. Tiny chunks make each backfill last many round trips. */
+class RebuildIT {
+    private static final String REMOTE = "us-west";
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.start(
+                "rebuild",
+                LocalClusterSpec.builder()
+                        .regionCount(2)
+                        .indexNodeCount(4)
+                        .setting("backfill.chunk_bytes", "400b")
+                        .setting("backfill.window_chunks", "2")
+                        .setting("index.commit_interval", "500ms"));
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"home", "local"})
+    void noDeleteReturnsAndNoPriceFallsAcrossACutover(String source) throws IOException {
+        ModelIndex index = createIndex("slow-" + source);
+        index.beginRebuild("{\"settings\": {\"number_of_shards\": 3}, \"source\": \"" + source + "\"}");
+        index.changeDocumentsUntilCutover(2, cluster.listRegions());
+        index.changeDocuments(10);
+        index.verifyRegions();
+    }
+
+    @Test
+    void nextRebuildFollowsAnAbortedOne() throws IOException {
+        ModelIndex index = createIndex("aborted");
+        index.beginRebuild("{\"source\": \"home\", \"cutover\": \"manual\"}");
+        index.awaitRebuildProgress(REMOTE);
+        cluster.execute(HOME, "DELETE", "/aborted/_rebuild", "");
+        index.beginRebuild("{\"settings\": {\"number_of_shards\": 5}, \"source\": \"home\"}");
+        index.changeDocumentsUntilCutover(3, cluster.listRegions());
+        index.verifyRegions();
+    }
+
+    @Test
+    void resumesAfterEachNodeOfARegionIsKilled() throws IOException {
+        ModelIndex index = createIndex("killed");
+        index.beginRebuild("{\"settings\": {\"number_of_shards\": 3}, \"source\": \"home\"}");
+        index.awaitRebuildProgress(REMOTE);
+        for (int number = 1; number <= 4; number++) {
+            cluster.getProcesses().killNode(REMOTE + "-" + number);
+            index.changeDocuments(20);
+            index.checkMonotonicRead(REMOTE);
+            cluster.getProcesses().startNode(REMOTE + "-" + number, false);
+            cluster.getProcesses().awaitGreen(TestCluster.TIMEOUT);
+        }
+        index.changeDocumentsUntilCutover(2, cluster.listRegions());
+        index.verifyRegions();
+    }
+
+    @Test
+    void documentThatTheNewMappingRejectsFailsTheRebuild() throws IOException {
+        ModelIndex index = createIndex("unfit");
+        cluster.execute(HOME, "PUT", "/unfit/_doc/odd-size", "{\"price\": 0, \"size\": \"large\"}");
+        index.beginRebuild("{\"mappings\": {\"properties\": {\"size\": {\"type\": \"integer\"}}}}");
+        waitFor("the failure")
+                .until(() -> index.fetchRebuildStatus().required("state").asString().equals("failed"));
+        assertThat(index.fetchRebuildStatus().required("error").asString()).contains("odd-size");
+        cluster.execute(HOME, "DELETE", "/unfit/_doc/odd-size", "");
+        index.verifyRegions();
+        index.changeDocumentsUntilCutover(1, List.of(HOME, REMOTE));
+    }
+
+    private static ModelIndex createIndex(String name) throws IOException {
+        ModelIndex index = new ModelIndex(cluster, name);
+        index.verifyRegions();
+        return index;
+    }
+}
