@@ -101,7 +101,7 @@ class CatchUpIT {
 
     @Test
     void catchesUpOnSeveralHeapsOfLargeDocuments() throws IOException {
-        cluster.createIndex("large", "{}");
+        cluster.createIndex("large", "{\"settings\": {\"number_of_shards\": 3}}");
         cluster.getProcesses().cutRegion(REMOTE);
         exceedRetention();
         String document = "{\"text\": \"" + "x".repeat(1_000_000) + "\"}";
@@ -122,14 +122,14 @@ class CatchUpIT {
         String node = REMOTE + "-2";
         Path logFile = cluster.getProcesses().getLogFile(node);
         Path directory = cluster.getProcesses().getDirectory().resolve(Path.of("data", node, "index"));
-        Path file = waitFor("a committed file")
-                .ignoreExceptions()
-                .until(() -> findCommittedFile(directory), Files::exists);
+        Path file =
+                waitFor("a committed file").ignoreExceptions().until(() -> findCommittedFile(directory), Files::exists);
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), channel.size() - 4);
         }
-        waitFor("the error").until(() -> Files.readString(logFile)
-                .contains(file.getFileName().toString()));
+        waitFor("the error")
+                .until(() ->
+                        Files.readString(logFile).contains(file.getFileName().toString()));
         cluster.getProcesses().awaitGreen(TestCluster.TIMEOUT);
         index.changeDocuments(10);
         index.verifyRegions();
@@ -138,8 +138,8 @@ class CatchUpIT {
     /** Returns the most recently written doc-values file of a commit. */
     private static Path findCommittedFile(Path directory) throws IOException {
         try (Stream<Path> files = Files.walk(directory)) {
-            return files.filter(file -> file.toString().endsWith(".dvd")
-                            && Files.exists(file.resolveSibling("commit.state")))
+            return files.filter(file ->
+                            file.toString().endsWith(".dvd") && Files.exists(file.resolveSibling("commit.state")))
                     .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
                     .orElseThrow();
         }
@@ -148,10 +148,11 @@ class CatchUpIT {
     /** Writes incompressible documents of ten times the retention. */
     private static void exceedRetention() throws IOException {
         byte[] noise = new byte[200_000];
-        waitFor("the state unreachable").until(() -> cluster.fetchReplicationStatus()
-                .at("/regions/" + REMOTE + "/state")
-                .asString("")
-                .equals("unreachable"));
+        waitFor("the state unreachable")
+                .until(() -> cluster.fetchReplicationStatus()
+                        .at("/regions/" + REMOTE + "/state")
+                        .asString("")
+                        .equals("unreachable"));
         for (int i = 0; i < 50; i++) {
             RANDOM.nextBytes(noise);
             String document = "{\"noise\": \"" + Base64.getEncoder().encodeToString(noise) + "\"}";

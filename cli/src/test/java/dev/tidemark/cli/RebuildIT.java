@@ -79,7 +79,8 @@ class RebuildIT {
         cluster.execute(HOME, "PUT", "/unfit/_doc/odd-size", "{\"price\": 0, \"size\": \"large\"}");
         index.beginRebuild("{\"mappings\": {\"properties\": {\"size\": {\"type\": \"integer\"}}}}");
         waitFor("the failure")
-                .until(() -> index.fetchRebuildStatus().required("state").asString().equals("failed"));
+                .until(() ->
+                        index.fetchRebuildStatus().required("state").asString().equals("failed"));
         assertThat(index.fetchRebuildStatus().required("error").asString()).contains("odd-size");
         cluster.execute(HOME, "DELETE", "/unfit/_doc/odd-size", "");
         index.verifyRegions();
