@@ -56,6 +56,13 @@ searches/s and five probes.
 
 The last row is the floor that the method adds to every lag figure. Half of the polling interval accounts for 5 ms.
 
+## A mistake
+
+The first client kept at most 512 connections to a gateway. In a run with a leader kill on an overloaded machine,
+acknowledgements took seconds and the writes' generator delay reached 4.3 s: the pool had turned the open loop into a
+closed one. The lag figures still included the wait, but the cluster had not seen the full queue. The limit is now 2,048,
+and generator delay is the figure that shows when it is reached.
+
 ## Choices that the workload's definition left open
 
 - Words are matched on the title only. Matching descriptions too would make postings about twelve times longer.
