@@ -10,7 +10,9 @@
  * Checked: a read returns no less than any read that finished before it began, and never a tick that the shards have
  * yet to reach.
  *
- * Parameters: TICKS ticks; RESTARTS restarts, each after the previous relay has obtained a floor.
+ * Parameters: TICKS ticks; RESTARTS restarts. The rule assumes one disk loss at a time: the previous relay's register
+ * has reached its floor, and no round of a read spans two losses. OVERLAPPING_LOSSES and ROUND_SPANS_LOSSES each drop
+ * one of these assumptions.
  *
  * Each flag removes one rule:
  *   NO_FLOOR           a restarted relay answers at once
@@ -38,6 +40,7 @@ Relay relay[3];
 byte home_tick;      /* committed at home */
 byte held_tick;      /* reached by every shard; the bound on candidates */
 byte returned_tick;  /* history: the highest result of a finished read */
+bool in_round[2], spans_restart[2];  /* by gateway: between its two replies; and a restart fell there */
 hidden byte i;
 
 inline choose(variable, maximum) {
@@ -61,7 +64,7 @@ active proctype Environment() {
   od
 }
 
-active [2] proctype Gateway() {
+proctype Gateway(byte g) {
   byte candidate, lower_bound, first, second, first_tick, first_incarnation[3];
   bool writing_back, finished;
 start_read:
@@ -74,7 +77,7 @@ first_reply:
     :: ANSWERS(2, candidate) -> first = 2
     fi;
     relay[first].tick = MAX(relay[first].tick, candidate);
-    first_tick = relay[first].tick;
+    first_tick = relay[first].tick; in_round[g] = true;
     for (i : 0 .. 2) { first_incarnation[i] = relay[first].incarnation[i] }
   }
   /* Any delay, and so a restart, may fall between the two replies. */
@@ -101,7 +104,7 @@ first_reply:
        fi
     :: else
     fi;
-    first = 0; second = 0; first_tick = 0;
+    first = 0; second = 0; first_tick = 0; in_round[g] = false; spans_restart[g] = false;
     for (i : 0 .. 2) { first_incarnation[i] = 0 }
     if
     :: finished
@@ -117,6 +120,13 @@ first_reply:
   }
 }
 
+#if defined(OVERLAPPING_LOSSES)
+#define MAY_RESTART (relay[r].floor != UNKNOWN && spans_restart[0] + spans_restart[1] == 0)
+#elif defined(ROUND_SPANS_LOSSES)
+#define MAY_RESTART (relay[r].tick >= relay[r].floor)
+#else
+#define MAY_RESTART (relay[r].tick >= relay[r].floor && spans_restart[0] + spans_restart[1] == 0)
+#endif
 #define FIRST_PEER (r + 1 + first_peer) % 3
 #define SECOND_PEER (r + 2 - first_peer) % 3
 
@@ -137,9 +147,10 @@ active proctype Restarts() {
   byte r, restart_count, merge_step = 4, first_peer, new_incarnation, position;
   do
   :: atomic {
-       restart_count < RESTARTS && relay[r].floor != UNKNOWN ->
+       restart_count < RESTARTS && MAY_RESTART ->
        choose(r, 2); r = (restart_count == 0 -> 0 : r);  /* By symmetry, relay 0 restarts first. */
        restart_count++;
+       spans_restart[0] = in_round[0]; spans_restart[1] = in_round[1];
        choose(position, relay[r].tick); relay[r].tick = position; position = 0;
        for (i : 0 .. 2) { relay[r].incarnation[i] = 0 }
        new_incarnation = 0;
@@ -172,4 +183,8 @@ active proctype Restarts() {
 #endif
      }
   od
+}
+
+init {
+  atomic { run Gateway(0); run Gateway(1) }
 }

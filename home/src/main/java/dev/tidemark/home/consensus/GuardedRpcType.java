@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class GuardedRpcType implements RpcType {
     private static final String HOOKS_PARAMETER = "tidemark.hooks";
 
-    /** What the transport needs from its member. {@code isResponsive} tests a node name. */
-    record Hooks(MemberGuard guard, Predicate<String> isResponsive, FollowerAppender.Observer appenderObserver) {
+    /** What the transport needs from its member. {@code isSkippedVoter} tests a node name. */
+    record Hooks(MemberGuard guard, Predicate<String> isSkippedVoter, FollowerAppender.Observer appenderObserver) {
         void addTo(Parameters parameters) {
             parameters.put(HOOKS_PARAMETER, this, Hooks.class);
         }
@@ -116,7 +116,7 @@ public final class GuardedRpcType implements RpcType {
             hooks.guard().checkCandidate(request);
             RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
             // A candidate that is refused by one voter would wait a whole timeout for a paused one.
-            if (!hooks.isResponsive().test(MemberId.parseId(voter.toString()).node())) {
+            if (hooks.isSkippedVoter().test(MemberId.parseId(voter.toString()).node())) {
                 throw new IOException(voter + " is not responsive");
             }
             try {

@@ -57,7 +57,9 @@ final class RatisConfiguration {
 
     private static void configureTimeouts(RaftProperties properties, long electionTimeoutMillis) {
         Rpc.setTimeoutMin(properties, ofMillis(electionTimeoutMillis));
-        Rpc.setTimeoutMax(properties, ofMillis(electionTimeoutMillis * 3 / 2));
+        // A follower checks the silence once per timeout, so detection takes up to twice the maximum. The range can be
+        // narrow, because the followers' checks are out of phase anyway.
+        Rpc.setTimeoutMax(properties, ofMillis(electionTimeoutMillis * 5 / 4));
         // By default, a leader that lost its majority skips elections for 10 s, though its log may be the only best.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, ofMillis(2 * electionTimeoutMillis));
         // By default, the server closes itself after a pause of 60 s.

@@ -105,8 +105,8 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .setThreadGroup(new RatisThreadGroup(peerId.toString(), this::onFailure))
                 .setProperties(RatisConfiguration.createProperties(
                         context.node(), context.settings(), storage.getRatisDirectory()))
-                .setParameters(
-                        RatisConfiguration.createParameters(new GuardedRpcType.Hooks(guard, this::isResponsive, this)))
+                .setParameters(RatisConfiguration.createParameters(
+                        new GuardedRpcType.Hooks(guard, this::isSkippedVoter, this)))
                 .build();
         division = server.getDivision(groupId);
     }
@@ -290,9 +290,14 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         onFailure("cannot read the log: " + cause);
     }
 
-    private boolean isResponsive(String node) {
-        return context.getTopology().findNode(node).isEmpty()
-                || context.endpoint().isResponsive(node);
+    /** Responsiveness is a hint, so it never excludes a voter that the election may need. */
+    private boolean isSkippedVoter(String node) {
+        List<String> logNodes = context.getTopology().listLogNodes();
+        List<String> silentNodes = logNodes.stream()
+                .filter(name -> !name.equals(context.node().name())
+                        && !context.endpoint().isResponsive(name))
+                .toList();
+        return silentNodes.contains(node) && 2 * silentNodes.size() < logNodes.size();
     }
 
     private Stream<FollowerInfo> listActiveFollowers(Duration timeout) {
