@@ -61,3 +61,12 @@ waited a whole round. A request is now refused on arrival if its first turn is m
 the current limit. A few large bulks still get no 429, because a round of theirs is short. That alone left the worst latency at 10 s: a turn
 ended where its slice was full, so a small request could be cut several times and wait a round each time. Turns are now
 whole.
+
+## The target delay on separate machines
+
+The figures above use a target queueing delay of 0.6 s. On separate machines at a steady 30,000 writes/s, the host of the
+farthest region's WAN relay lost half its CPU to other tenants, and that region's lag rose to 1.9 s. Home throttled, the
+capacity estimate followed the throttled drain rate down, and writes in *every* region then waited 2 s in the queue,
+with 429s. Throttling does not remove lag from an open-loop writer; it moves it in front of the log and shares it out. The
+target is now 1 s, and a queue counts as standing from 0.7 s, which leaves a bulk load within the 3 s promise and lets a
+shorter disturbance pass.

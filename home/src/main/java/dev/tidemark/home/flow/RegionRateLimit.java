@@ -12,8 +12,8 @@ import java.util.Deque;
  * double before the region has shown that it keeps up, which bounds the backlog at the start of a bulk load too.
  */
 final class RegionRateLimit {
-    private static final double TARGET_QUEUEING_DELAY = 0.6;
-    private static final double SATURATED_QUEUEING_DELAY = 0.4;
+    private static final double TARGET_QUEUEING_DELAY = 1.0;
+    private static final double SATURATED_QUEUEING_DELAY = 0.7;
     private static final double CORRECTION_TIME = 0.5;
     private static final double MAX_LINK_DELAY = 0.6;
     private static final double LINK_DELAY_DRIFT_PER_SECOND = 0.01;
