@@ -61,7 +61,7 @@ in turn, with 10 seeds and 12 directed cases:
 | the rescan after a gap | 0 | 0 |
 
 The last row was a hole in the tests: random faults rarely put a gap inside a backfill that then survives to the end.
-There is now a directed case for it.
+There are now two directed cases for it, and both fail without the rescan.
 
 ## Beside other systems
 | system | its approach | here |

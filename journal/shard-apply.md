@@ -64,5 +64,9 @@ recent documents from memory and flushing once a second would.
 ## Bugs
 - Closing a writer logged `NoSuchFileException`. Rollback returns to the commit that the writer started from and deletes
   its files, which merges had already deleted. The unit tests hid it, because it was only a warning.
+- A node that restarted during a rebuild failed its new replica again and again. The replica inferred "this snapshot ends
+  a backfill" from the absence of a commit at its tick, which was also true of a commit that it had just retired, and
+  tried to commit a snapshot that had no writer. The feed now says so explicitly. The simulation had healed such failures
+  silently; it now rejects any failure of a replica whose disk has had no fault.
 - A replica that had moved was never deleted under load. It waited for its successor to hold the point, but reports are
   up to 250 ms older than the point. Found by reading; the simulation had no such delay, and now has.

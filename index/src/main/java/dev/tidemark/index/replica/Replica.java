@@ -76,7 +76,7 @@ final class Replica {
         keeper = new CommitKeeper(services, scope, storage);
         factory = new ApplierFactory(
                 services, scope, shard, generation, () -> host.getRegion().view());
-        feed = new ShardFeed(factory, storage, keeper, host::getRegion, this::addSnapshot);
+        feed = new ShardFeed(factory, storage, keeper, host::getRegion, this::addSnapshot, this::addBackfillResult);
         scope.submitTask(diskExecutor, storage::loadCommits, this::openCommits);
     }
 
@@ -163,17 +163,18 @@ final class Replica {
         }
     }
 
-    private void addSnapshot(HeldTick held) {
+    private void addBackfillResult(HeldTick held) {
         long seqNo = held.getSeqNo();
-        boolean committed = keeper.findExactCommit(seqNo).map(Commit::getSeqNo).equals(Optional.of(seqNo));
-        if (held.state().exactFromSeqNo() == seqNo && !committed) {
-            uncommittedExactSeqNos.add(seqNo);
-            keeper.commitBackfillResult(held.acquireReference(), () -> {
-                LOG.info("Shard {} has finished its backfill at seqNo {}", shard, seqNo);
-                uncommittedExactSeqNos.remove(seqNo);
-                publishStatus();
-            });
-        }
+        uncommittedExactSeqNos.add(seqNo);
+        keeper.commitBackfillResult(held.acquireReference(), () -> {
+            LOG.info("Shard {} has finished its backfill at seqNo {}", shard, seqNo);
+            uncommittedExactSeqNos.remove(seqNo);
+            publishStatus();
+        });
+        addSnapshot(held);
+    }
+
+    private void addSnapshot(HeldTick held) {
         heldTicks.addTick(held);
         heldTicks.pruneTicks(
                 host.getPointHistory().getRecentSeqNo(), host.getRegion().getPointSeqNo());

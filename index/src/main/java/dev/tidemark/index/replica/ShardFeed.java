@@ -57,6 +57,9 @@ final class ShardFeed implements ShardApplier.Owner {
     private final Supplier<RegionSnapshot> regionSupplier;
     private final Consumer<HeldTick> onSnapshot;
 
+    /** Receives, in place of {@link #onSnapshot}, the first exact snapshot after a backfill. No commit precedes it. */
+    private final Consumer<HeldTick> onBackfillResult;
+
     private Phase phase = new Opening();
     private @Nullable ShardWriter writer;
 
@@ -76,7 +79,8 @@ final class ShardFeed implements ShardApplier.Owner {
             ShardStorage storage,
             CommitKeeper keeper,
             Supplier<RegionSnapshot> regionSupplier,
-            Consumer<HeldTick> onSnapshot) {
+            Consumer<HeldTick> onSnapshot,
+            Consumer<HeldTick> onBackfillResult) {
         this.factory = factory;
         this.context = factory.services().context();
         this.scope = factory.replicaScope();
@@ -85,6 +89,7 @@ final class ShardFeed implements ShardApplier.Owner {
         this.keeper = keeper;
         this.regionSupplier = regionSupplier;
         this.onSnapshot = onSnapshot;
+        this.onBackfillResult = onBackfillResult;
         nextCopyNanos = context.loop().getNanoTime();
     }
 
@@ -184,11 +189,13 @@ final class ShardFeed implements ShardApplier.Owner {
 
     @Override
     public void onSnapshot(HeldTick held) {
-        if (held.state().isExact()) {
-            restoring = false;
-            onSnapshot.accept(held);
-        } else {
+        if (!held.state().isExact()) {
             keeper.commitProgress(held);
+        } else if (restoring) {
+            restoring = false;
+            onBackfillResult.accept(held);
+        } else {
+            onSnapshot.accept(held);
         }
     }
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -154,6 +155,29 @@ class RecoveryTest {
     }
 
     @Test
+    void restartsWithABackfillResultThatWasKeptForAPeer() throws IOException {
+        region.cutsOver = false;
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
+        region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+        region.relay.pointFrozen = true;
+        region.awaitCondition("the copy", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+        region.relay.pointFrozen = false;
+        region.simulation.runFor(Duration.ofSeconds(3));
+        List<Path> disks = Stream.generate(region::createDisk).limit(8).toList();
+        for (Path disk : disks) {
+            region.processes.get("a").storage().copyAfterPowerLoss(disk);
+        }
+        // The order in which the commits are opened and retired differs between the restarts.
+        for (Path disk : disks) {
+            region.crashNode("a");
+            region.startNode("a", disk);
+            region.simulation.runFor(Duration.ofMillis(400));
+        }
+        region.cutsOver = true;
+        region.awaitConvergence();
+    }
+
+    @Test
     void peerTakesOverTheBackfillOfADeadReplica() throws IOException {
         region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
         region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 0);
@@ -174,6 +198,7 @@ class RecoveryTest {
         region.writing = false;
         region.simulation.runFor(Duration.ofSeconds(3));
         SimulatedRegion.NodeProcess process = region.processes.get("a");
+        process.storage().faulty = true;
         for (Path file : process.storage().listCommitFiles()) {
             if (file.toString().endsWith(".dvd")) {
                 try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {

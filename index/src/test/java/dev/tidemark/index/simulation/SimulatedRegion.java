@@ -109,7 +109,7 @@ final class SimulatedRegion implements AutoCloseable {
                 storage,
                 relay.createClient(loop),
                 request -> fetchFromHome(loop, request),
-                new IndexExecutors(createExecutor(loop, 20), createExecutor(loop, 300), createExecutor(loop, 15)),
+                new IndexExecutors(createExecutor(loop, 20), createExecutor(loop, 300), createExecutor(loop, 60)),
                 metrics);
         relay.statusesByNode.put(node, new LinkedHashMap<>());
         relay.liveNodes.add(node);
@@ -243,6 +243,10 @@ final class SimulatedRegion implements AutoCloseable {
         return new RegionLink() {
             @Override
             public void updateReplica(ReplicaStatus status) {
+                assertThat(status.state() != ReplicaStatus.State.FAILED
+                                || processes.get(node).storage().faulty)
+                        .as("shard %s on node %s fails only after a fault of its disk", status.shard(), node)
+                        .isTrue();
                 ReplicaStatus previous = statuses.put(status.shard(), status);
                 for (Tick tick : status.heldTicks()) {
                     if (previous == null || !previous.heldTicks().contains(tick)) {

@@ -28,6 +28,10 @@ import org.apache.lucene.store.NoLockFactory;
 final class VolatileStorage implements NodeStorage {
     final Path path;
     volatile boolean full;
+
+    /** Whether a write has failed or a file has been damaged, either of which may fail a replica. */
+    volatile boolean faulty;
+
     private final LuceneNodeStorage storage;
     private final List<ShardStorage> openedShards = new ArrayList<>();
     private final Set<Object> syncedInodes = ConcurrentHashMap.newKeySet();
@@ -103,6 +107,7 @@ final class VolatileStorage implements NodeStorage {
             @Override
             public IndexOutput createOutput(String name, IOContext context) throws IOException {
                 if (full) {
+                    faulty = true;
                     throw new IOException("No space left on device");
                 }
                 IndexOutput output = in.createOutput(name, context);
