@@ -8,6 +8,7 @@ import dev.tidemark.rig.client.RestResponse;
 import dev.tidemark.rig.client.RestTarget;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,9 @@ final class CheckedLoad implements AutoCloseable {
     private static final int LIVE_DOCUMENT_COUNT = 100;
     private static final int BULK_SIZE = 10;
     private static final long PAUSE_MILLIS = 40;
+
+    /** Requests rotate over a region's gateways, and a paused one answers none of them. */
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
 
     private record Write(String id, long version, boolean delete) {
         String toBulkLines() {
@@ -147,7 +151,7 @@ final class CheckedLoad implements AutoCloseable {
                     "", pendingWrites.stream().map(Write::toBulkLines).toList());
             RestRequest request =
                     RestRequest.createBulk("/" + index + "/_bulk", lines.getBytes(StandardCharsets.UTF_8));
-            JsonNode items = target.executeWithRetries(request, TestCluster.TIMEOUT)
+            JsonNode items = target.executeWithRetries(request.withTimeout(ATTEMPT_TIMEOUT), TestCluster.TIMEOUT)
                     .requireJson()
                     .required("items");
             List<Write> unsavedWrites = new ArrayList<>();
@@ -183,7 +187,8 @@ final class CheckedLoad implements AutoCloseable {
         for (; !stopped; Thread.sleep(5 * PAUSE_MILLIS)) {
             RestResponse response;
             try {
-                response = cluster.getTarget(region).execute(RestRequest.create("GET", getSearchPath()));
+                response = cluster.getTarget(region)
+                        .execute(RestRequest.create("GET", getSearchPath()).withTimeout(ATTEMPT_TIMEOUT));
             } catch (RequestFailedException gatewayFailure) {
                 continue;
             }
