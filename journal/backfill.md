@@ -46,6 +46,13 @@ Chunks are indexed on their own pool, whose threads have nice value 9. Linux the
 of a contended one. That is the rule "what is left over, and at least a tenth" with no controller. The disk has no such
 priority; only the window bounds it. The effect on search latency has not been measured on dedicated machines.
 
+## Home and local, first runs
+100,000 standard listings, two regions on one oversubscribed machine, no writes, one run each: from home to three shards
+9 s, with 43 MB on the WAN; from local data to two shards 10 s, with none. Both were limited by CPU, so this shows only the
+bytes saved. With 1,500 writes/s and a 20 s outage past retention in the middle of a rebuild from home, the region was
+current 9.9 s after the heal, and `verify` was clean. With the default window, 1,100 documents of 1 MB (highly
+compressible) were backfilled in 7 s on heaps of 512 MB.
+
 ## Do the tests notice a missing rule?
 The simulation runs the real classes on real Lucene and compares every reported tick with a model. Each rule was removed
 in turn, with 10 seeds and 12 directed cases:
