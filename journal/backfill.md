@@ -42,8 +42,10 @@ replica is exact, the others copy its commit. The progress of a dead runner is n
 its own state.
 
 ## Yielding CPU
-Chunks are indexed on their own pool, whose threads have nice value 9. Linux then gives them idle cores in full, and 12%
-of a contended one. That is the rule "what is left over, and at least a tenth" with no controller. The disk has no such
+Chunks are indexed on their own pool, whose threads have nice value 9. Linux then gives them idle cores in full, and
+each 13% of what a normal thread gets. That approximates "what is left over, and at least a tenth" with no controller. It is
+not a tenth of the machine when many normal threads compete for each core: with six nodes on nine shared cores, 10,000
+documents per shard took 31-47 s. The disk has no such
 priority; only the window bounds it. The effect on search latency has not been measured on dedicated machines.
 
 ## Home and local, first runs

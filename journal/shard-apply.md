@@ -31,7 +31,9 @@ newest commit is also verified in the background, at 8 MB/s on average.
 ## Which ticks to open
 Of the ticks in its queue, a replica opens the one with the highest level, and then chooses again. That one rule skips
 only low levels and always ends at the last tick. A point that the replica has passed and no longer holds is replayed in
-a second, temporary writer; rewinding the main writer would discard a backfill.
+a second, temporary writer; rewinding the main writer would discard a backfill. On an overloaded cluster the point
+stalled for over 500 ms now and then, and replicas that had skipped it began such replays; now they wait 5 s if a peer
+holds it.
 
 ## Measurements
 One shard of 1 million standard listings, 375 mixed writes per refresh, a commit every 50 refreshes, 500 refreshes

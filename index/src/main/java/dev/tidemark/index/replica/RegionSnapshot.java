@@ -105,6 +105,11 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
         return false;
     }
 
+    boolean isPointHeldByPeer(ShardId shard) {
+        return findPeers(shard).values().stream()
+                .anyMatch(peer -> peer.heldTicks().contains(view.point()));
+    }
+
     boolean isLive(String otherNode) {
         return view.replicas().containsKey(otherNode);
     }

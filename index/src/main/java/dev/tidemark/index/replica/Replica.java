@@ -32,6 +32,9 @@ final class Replica {
     /** A point that is not held is reopened once it has not moved for this long. */
     private static final Duration POINT_REPLAY_DELAY = Duration.ofMillis(500);
 
+    /** A point that a peer serves is reopened later, because an overloaded region can least afford the replay. */
+    private static final Duration REDUNDANT_POINT_REPLAY_DELAY = Duration.ofSeconds(5);
+
     /** The node that runs the replica. */
     interface Host {
         RegionSnapshot getRegion();
@@ -194,6 +197,9 @@ final class Replica {
                 || heldTicks.containsTick(pointSeqNo)
                 || !host.getPointHistory().isUnchangedFor(POINT_REPLAY_DELAY)
                 || !region.isReadAtPoint(shard)) {
+            return;
+        }
+        if (region.isPointHeldByPeer(shard) && !host.getPointHistory().isUnchangedFor(REDUNDANT_POINT_REPLAY_DELAY)) {
             return;
         }
         Commit base = keeper.findExactCommit(pointSeqNo).orElse(null);
