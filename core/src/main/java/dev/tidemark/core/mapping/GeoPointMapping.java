@@ -36,7 +36,7 @@ public final class GeoPointMapping extends FieldMapping {
     /** Adds the points of a JSON object or array. */
     void addPoints(JsonNode value, @Nullable List<IndexableField> document) {
         for (JsonNode point : GeoPoint.splitPoints(value)) {
-            addPoint(point.isNull() ? nullValue : GeoPoint.parsePoint(point), document);
+            addPoint(GeoPoint.parsePoint(point), document);
         }
     }
 

@@ -36,7 +36,7 @@ public final class Layouts {
 
         ObjectNode settings = previous == null ? Json.MAPPER.createObjectNode() : parseObject(previous.settingsJson());
         mergeSettings(settings, changes, "");
-        JsonObjectReader reader = new JsonObjectReader(settings, "index settings", "illegal_argument_exception");
+        JsonObjectReader reader = new JsonObjectReader(settings, "index settings", "settings_exception");
         int shardCount = reader.getInt(
                 "number_of_shards", clusterSettings.get(CoreSettings.DEFAULT_SHARD_COUNT), 1, MAX_SHARD_COUNT);
         int replicaCount = reader.getInt(

@@ -86,7 +86,8 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
             ArrayNode filtered = Json.MAPPER.createArrayNode();
             for (JsonNode element : value) {
                 JsonNode filteredElement = filterValue(element, path, included);
-                if (filteredElement != null) {
+                // As in OpenSearch, an empty object or array inside an array is dropped.
+if (filteredElement != null && !(filteredElement.isContainer() && filteredElement.isEmpty())) {
                     filtered.add(filteredElement);
                 }
             }

@@ -127,14 +127,15 @@ final class TermsAggregation extends BucketAggregation {
     PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive) {
         List<Map.Entry<Object, Accumulator.Bucket>> buckets =
                 new ArrayList<>(((Accumulator.Buckets) accumulator).buckets().entrySet());
-        buckets.removeIf(bucket -> !keyFilter.test(bucket.getKey()));
+        buckets.removeIf(bucket -> !keyFilter.test(bucket.getKey()) || (complete && bucket.getValue().docCount < minDocCount));
         Comparator<Map.Entry<Object, Accumulator.Bucket>> byKey = Map.Entry.comparingByKey(BucketOrder::compareKeys);
         String firstCriterion = order.criteria().getFirst();
         boolean byCount = order.criteria().subList(1, order.criteria().size()).stream()
                         .allMatch(BucketOrder.KEY_ASCENDING::equals)
                 && firstCriterion.equals(BucketOrder.COUNT_DESCENDING);
         long keptCount = buckets.size();
-        if (byCount && (complete || !exhaustive)) {
+        // Buckets under min_doc_count are not part of sum_other_doc_count, and only their merged counts identify them.
+if (byCount && (complete || (!exhaustive && minDocCount == 1))) {
             keptCount = Math.min(keptCount, complete ? size : nodeSize);
             selectTop(
                     buckets,
@@ -193,7 +194,7 @@ final class TermsAggregation extends BucketAggregation {
         }
         long otherCount =
                 partials.stream().mapToLong(PartialAggregate::omittedDocCount).sum()
-                        + merged.stream().mapToLong(bucket -> bucket.docCount).sum()
+                        + merged.stream().mapToLong(bucket -> bucket.docCount).filter(count -> count >= minDocCount).sum()
                         - selected.stream().mapToLong(bucket -> bucket.docCount).sum();
         ObjectNode result = Json.MAPPER
                 .createObjectNode()

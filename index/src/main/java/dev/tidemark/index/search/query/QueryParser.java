@@ -63,7 +63,7 @@ public final class QueryParser {
                     "a query must be an object with one key, its type; got the keys " + clause.propertyNames());
         }
         String type = clause.propertyNames().iterator().next();
-        JsonObjectReader body = new JsonObjectReader(clause.get(type), type, ERROR_TYPE);
+        JsonObjectReader body = new JsonObjectReader(clause.get(type), type, type.equals("bool") ? "x_content_parse_exception" : ERROR_TYPE);
         return switch (type) {
             case "match_all" -> finishQuery(MatchAllDocsQuery.INSTANCE, body);
             case "match_none" -> finishQuery(FieldQueries.NO_MATCH, body);
@@ -163,7 +163,7 @@ public final class QueryParser {
         }
         if (adjustPureNegative
                 && query.getClauses(Occur.MUST_NOT).size() == query.clauses().size()) {
-            query = builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER).build();
+            return builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER).build();
         }
         return MinimumShouldMatch.applyMinimum(query, minimumShouldMatch);
     }

@@ -1,5 +1,8 @@
 package dev.tidemark.index.search.query;
 
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.FieldMapping;
@@ -145,7 +148,7 @@ final class TextQueries {
         if (query == null) {
             return zeroTermsQuery;
         }
-        if (!hasPositions && slop >= 0 && !(query instanceof TermQuery || query instanceof SynonymQuery)) {
+        if (!hasPositions && slop >= 0 && (query instanceof PhraseQuery || query instanceof MultiPhraseQuery || query instanceof BooleanQuery)) {
             throw new IllegalArgumentException(
                     "field [" + field.getName() + "] has no positions, which a phrase query needs");
         }

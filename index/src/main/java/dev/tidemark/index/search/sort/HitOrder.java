@@ -42,8 +42,7 @@ public final class HitOrder {
         return scoreIndex >= 0;
     }
 
-    public boolean isScoreFirst() {
-        return columns[0].equals(RELEVANCE);
+    boolean isScoreFirst() { return columns[0] instanceof SortColumn.Score score && score.descending();
     }
 
     int compareValues(Object[] left, Object[] right) {

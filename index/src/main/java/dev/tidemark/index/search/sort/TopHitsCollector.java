@@ -55,7 +55,7 @@ public final class TopHitsCollector {
         this.order = order;
         this.capacity = capacity;
         this.hitCountLimit = hitCountLimit;
-        this.trackScores = trackScores && capacity > 0 && !order.isScoreFirst();
+        this.trackScores = trackScores && capacity > 0;
         this.needsScores = capacity > 0 && (trackScores || order.needsScores());
         queue = new PriorityQueue<>((left, right) -> order.compareValues(right.values(), left.values()));
     }
@@ -82,7 +82,7 @@ public final class TopHitsCollector {
     }
 
     public float getMaxScore() {
-        return (trackScores || order.isScoreFirst()) && !queue.isEmpty() ? maxScore : Float.NaN;
+        return maxScore == Float.NEGATIVE_INFINITY ? Float.NaN : maxScore;
     }
 
     public List<Candidate> listCandidates() {
@@ -185,7 +185,7 @@ public final class TopHitsCollector {
             hitCount++;
             if (needsScores) {
                 score = scorer.score();
-                maxScore = Math.max(maxScore, score);
+                maxScore = trackScores ? Math.max(maxScore, score) : maxScore;
             }
             if (bottom != null && compareDocument(docId, bottom.values(), 0) >= 0) {
                 // In index order, the later documents of this segment are worse still.
@@ -233,6 +233,7 @@ public final class TopHitsCollector {
                 queue.remove();
             }
             queue.add(new Candidate(segmentIndex, docId, score, values));
+maxScore = order.isScoreFirst() ? Math.max(maxScore, score) : maxScore;
             bottom = queue.size() == capacity ? Objects.requireNonNull(queue.peek()) : null;
         }
 
