@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import java.util.Optional;
 import static dev.tidemark.cli.RandomJson.createObject;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -47,13 +47,22 @@ class OpenSearchDifferentialIT {
     @Test
     void matchesOpenSearch() throws IOException {
         Path reportDirectory = TestCluster.createEmptyDirectory("differential-report");
-        try (var process = new OpenSearchProcess(Path.of(System.getenv("TIDEMARK_OPENSEARCH_HOME")), reportDirectory.resolve("opensearch.log"));
-                var cluster = TestCluster.start("differential", LocalClusterSpec.builder().regionCount(1).replicaCount(0).indexNodeCount(3));
+        try (var process = new OpenSearchProcess(
+                        Path.of(System.getenv("TIDEMARK_OPENSEARCH_HOME")), reportDirectory.resolve("opensearch.log"));
+                var cluster = TestCluster.start(
+                        "differential",
+                        LocalClusterSpec.builder()
+                                .regionCount(1)
+                                .replicaCount(0)
+                                .indexNodeCount(3));
                 var client = new RestClient(1, Credentials.NONE)) {
             oracle = client.openTarget(process.awaitAddress());
             tidemark = cluster.getTarget(TestCluster.HOME);
             createIndex(cluster, "single", createObject("number_of_shards", 1));
-            createIndex(cluster, "sharded", createObject("number_of_shards", 5, "sort.field", "created", "sort.order", "desc"));
+            createIndex(
+                    cluster,
+                    "sharded",
+                    createObject("number_of_shards", 5, "sort.field", "created", "sort.order", "desc"));
             createIndex(cluster, "writes", createObject("number_of_shards", 2));
             loadDocuments("single", 3000);
             loadDocuments("sharded", 12_000);
@@ -68,7 +77,9 @@ class OpenSearchDifferentialIT {
             Files.write(reportDirectory.resolve("differences.txt"), differences);
             Files.writeString(reportDirectory.resolve("counts.txt"), requestCounts + "\n");
         }
-        assertThat(differences.stream().limit(10)).as("first of %d differences with seed %d; see %s", differences.size(), SEED, reportDirectory).isEmpty();
+        assertThat(differences.stream().limit(10))
+                .as("first of %d differences with seed %d; see %s", differences.size(), SEED, reportDirectory)
+                .isEmpty();
     }
 
     private void createIndex(TestCluster cluster, String name, ObjectNode settings) throws IOException {
@@ -77,58 +88,110 @@ class OpenSearchDifferentialIT {
         cluster.createIndex(name, body.toString());
         // One segment keeps OpenSearch's doc ids, which break its ties, in the order of the writes.
         body.withObjectProperty("settings").put("refresh_interval", -1);
-        oracle.executeWithRetries(RestRequest.create("PUT", "/" + name, body), TestCluster.TIMEOUT).requireJson();
+        oracle.executeWithRetries(RestRequest.create("PUT", "/" + name, body), TestCluster.TIMEOUT)
+                .requireJson();
     }
 
     private void loadDocuments(String index, int documentCount) throws IOException {
         for (int start = 0; start < documentCount; start += BULK_SIZE) {
             StringBuilder lines = new StringBuilder();
             for (int rank = start; rank < start + BULK_SIZE; rank++) {
-                lines.append(createObject("index", createObject("_id", "" + rank)) + "\n" + documents.createDocument(rank) + "\n");
+                lines.append(createObject("index", createObject("_id", "" + rank)) + "\n"
+                        + documents.createDocument(rank) + "\n");
                 if (index.equals("sharded") && rank >= 1000 && rank % 6 == 0) {
                     ObjectNode target = createObject("_id", "" + (rank - 1000));
-                    lines.append(rank % 4 == 0 ? createObject("delete", target) + "\n"
-                            : createObject("update", target) + "\n" + createObject("doc", createObject("price", documents.createValue("price"))) + "\n");
+                    lines.append(
+                            rank % 4 == 0
+                                    ? createObject("delete", target) + "\n"
+                                    : createObject("update", target) + "\n"
+                                            + createObject("doc", createObject("price", documents.createValue("price")))
+                                            + "\n");
                 }
             }
             compareRequest("bulk", "POST", "/" + index + "/_bulk", lines.toString());
-            tidemark.execute(RestRequest.create("POST", "/" + index + "/_refresh")).requireJson();
+            tidemark.execute(RestRequest.create("POST", "/" + index + "/_refresh"))
+                    .requireJson();
         }
         oracle.execute(RestRequest.create("POST", "/" + index + "/_refresh")).requireJson();
     }
 
     private void compareWrites() throws IOException {
         for (int i = 0; i < 700; i++) {
-            compareRequest("write", "PUT", "/writes/_doc/odd" + i, documents.createOddDocument().toString());
+            compareRequest(
+                    "write",
+                    "PUT",
+                    "/writes/_doc/odd" + i,
+                    documents.createOddDocument().toString());
         }
         for (int i = 0; i < 300; i++) {
             // Each id is written within one run of ten requests, of which only the last may delete it.
             String id = "id" + i / 10;
-            ObjectNode change = createObject("stock", random.nextInt(2), "seller", random.maybe(30, createObject("age", random.nextInt(2))));
+            ObjectNode change = createObject(
+                    "stock", random.nextInt(2), "seller", random.maybe(30, createObject("age", random.nextInt(2))));
             switch (i % 10 == 9 ? random.nextInt(5) : 1 + random.nextInt(4)) {
                 case 0 -> compareRequest("write", "DELETE", "/writes/_doc/" + id, "");
-                case 1 -> compareRequest("write", "PUT", "/writes/" + random.pickOne("_create/", "_doc/") + id, documents.createDocument(i).toString());
-                default -> compareRequest("write", "POST", "/writes/_update/" + id, createObject(
-                        "doc", change, random.pickOne("doc_as_upsert", "detect_noop"), random.maybe(40, true)).toString());
+                case 1 ->
+                    compareRequest(
+                            "write",
+                            "PUT",
+                            "/writes/" + random.pickOne("_create/", "_doc/") + id,
+                            documents.createDocument(i).toString());
+                default ->
+                    compareRequest(
+                            "write",
+                            "POST",
+                            "/writes/_update/" + id,
+                            createObject(
+                                            "doc",
+                                            change,
+                                            random.pickOne("doc_as_upsert", "detect_noop"),
+                                            random.maybe(40, true))
+                                    .toString());
             }
         }
         compareRequest("write", "POST", "/writes/_refresh", "");
         // Sort values and distances reveal how each odd value was indexed.
-        for (String field : List.of("brand", "rank", "stock", "price", "rating", "sold", "created", "day", "seller.age", "checked.value", "location")) {
-            Object column = field.equals("location") ? createObject("_geo_distance", createObject(field, "0,0")) : field;
-            compareRequest("search", "POST", "/writes/_search",
-                    createObject("size", 1000, "query", createObject("exists", createObject("field", field)), "sort", List.of(column, "_id")).toString());
+        for (String field : List.of(
+                "brand",
+                "rank",
+                "stock",
+                "price",
+                "rating",
+                "sold",
+                "created",
+                "day",
+                "seller.age",
+                "checked.value",
+                "location")) {
+            Object column =
+                    field.equals("location") ? createObject("_geo_distance", createObject(field, "0,0")) : field;
+            compareRequest(
+                    "search",
+                    "POST",
+                    "/writes/_search",
+                    createObject(
+                                    "size",
+                                    1000,
+                                    "query",
+                                    createObject("exists", createObject("field", field)),
+                                    "sort",
+                                    List.of(column, "_id"))
+                            .toString());
         }
     }
 
     private void compareFixedRequests() throws IOException {
-        for (String line : readResource("requests.txt").lines().filter(text -> !text.startsWith("#")).toList()) {
+        for (String line : readResource("requests.txt")
+                .lines()
+                .filter(text -> !text.startsWith("#"))
+                .toList()) {
             boolean differs = line.startsWith("differs ");
             String[] parts = (line.substring(differs ? "differs 400 ".length() : 0) + " ").split(" ", 3);
             String body = parts[2].strip().replace("\\n", "\n");
             if (differs) {
                 requestCounts.merge("deliberate difference", 1, Integer::sum);
-                int status = tidemark.execute(RestRequest.create(parts[0], parts[1], body)).status();
+                int status = tidemark.execute(RestRequest.create(parts[0], parts[1], body))
+                        .status();
                 if (!line.startsWith("differs " + status)) {
                     differences.add("status " + status + " <- " + line);
                 }
@@ -141,7 +204,9 @@ class OpenSearchDifferentialIT {
     private void compareSearch(String index, boolean scored) throws IOException {
         ObjectNode search = searches.createSearch(scored);
         String path = "/" + index + "/_search" + random.pickOne("", "?typed_keys=true");
-        JsonNode hits = compareRequest("search", "POST", path, search.toString()).path("hits").path("hits");
+        JsonNode hits = compareRequest("search", "POST", path, search.toString())
+                .path("hits")
+                .path("hits");
         if (hits.path(hits.size() - 1).has("sort") && random.nextInt(3) == 0) {
             search.set("search_after", hits.get(hits.size() - 1).get("sort")).remove(List.of("from", "aggs"));
             compareRequest("search_after", "POST", path, search.toString());
@@ -150,12 +215,42 @@ class OpenSearchDifferentialIT {
 
     private void compareOtherRead() throws IOException {
         switch (random.nextInt(12)) {
-            case 0 -> compareRequest("count", "POST", "/sharded/_count", createObject("query", searches.createQuery(2)).toString());
-            case 1 -> compareRequest("get", "GET", "/sharded/_doc/" + random.nextInt(13_000) + random.pickOne("", "?_source=false", "?_source_includes=s*&_source_excludes=sold"), "");
-            case 2 -> compareRequest("mget", "POST", "/sharded/_mget", createObject("docs", random.createList(1, 8,
-                    () -> createObject("_id", "" + random.nextInt(13_000), "_source", random.maybe(50, searches.createSourceFilter())))).toString());
-            case 3 -> compareRequest("msearch", "POST", "/sharded/_msearch?typed_keys=true",
-                    "{}\n" + searches.createSearch(false) + "\n{\"index\":\"single\"}\n" + searches.createSearch(true) + "\n");
+            case 0 ->
+                compareRequest(
+                        "count",
+                        "POST",
+                        "/sharded/_count",
+                        createObject("query", searches.createQuery(2)).toString());
+            case 1 ->
+                compareRequest(
+                        "get",
+                        "GET",
+                        "/sharded/_doc/" + random.nextInt(13_000)
+                                + random.pickOne("", "?_source=false", "?_source_includes=s*&_source_excludes=sold"),
+                        "");
+            case 2 ->
+                compareRequest(
+                        "mget",
+                        "POST",
+                        "/sharded/_mget",
+                        createObject(
+                                        "docs",
+                                        random.createList(
+                                                1,
+                                                8,
+                                                () -> createObject(
+                                                        "_id",
+                                                        "" + random.nextInt(13_000),
+                                                        "_source",
+                                                        random.maybe(50, searches.createSourceFilter()))))
+                                .toString());
+            case 3 ->
+                compareRequest(
+                        "msearch",
+                        "POST",
+                        "/sharded/_msearch?typed_keys=true",
+                        "{}\n" + searches.createSearch(false) + "\n{\"index\":\"single\"}\n"
+                                + searches.createSearch(true) + "\n");
             default -> {}
         }
     }
@@ -170,8 +265,10 @@ class OpenSearchDifferentialIT {
         requestCounts.merge(kind + (expected.isSuccessful() ? "" : " (error)"), 1, Integer::sum);
         ResponseComparison.findDifference("", expected.parseJson(), actual.parseJson())
                 .or(() -> Optional.of("status").filter(_ -> expected.status() != actual.status()))
-                .ifPresent(difference -> differences.add(difference + " <- " + method + " " + path + " " + body.substring(0, Math.min(body.length(), 2000)).replace("\n", "\\n")
-                        + (expected.isSuccessful() ? "" : " | " + expected.describe()) + (actual.isSuccessful() ? "" : " | " + actual.describe())));
+                .ifPresent(difference -> differences.add(difference + " <- " + method + " " + path + " "
+                        + body.substring(0, Math.min(body.length(), 2000)).replace("\n", "\\n")
+                        + (expected.isSuccessful() ? "" : " | " + expected.describe())
+                        + (actual.isSuccessful() ? "" : " | " + actual.describe())));
         return expected.parseJson();
     }
 

@@ -19,8 +19,6 @@ final class OpenSearchProcess implements AutoCloseable {
             node.portsfile: true
             cluster.routing.allocation.disk.threshold_enabled: false
             action.auto_create_index: false
-            # With its filter rewrite, OpenSearch miscounts overlapping ranges that have sub-aggregations.
-            search.max_aggregation_rewrite_filters: 0
             path.data: %1$s/data
             path.logs: %1$s/logs
             """;
@@ -35,16 +33,22 @@ final class OpenSearchProcess implements AutoCloseable {
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
         Files.writeString(directory.resolve("opensearch.yml"), CONFIGURATION.formatted(directory));
         Files.copy(home.resolve("config/log4j2.properties"), directory.resolve("log4j2.properties"));
-        Files.writeString(directory.resolve("jvm.options"), "-Xmx1g\n-javaagent:" + home.resolve("agent/opensearch-agent.jar") + "\n"
-                + "--add-opens=java.base/java.nio=ALL-UNNAMED\n-Djava.io.tmpdir=" + directory + "\n");
+        Files.writeString(
+                directory.resolve("jvm.options"),
+                "-Xmx1g\n-javaagent:" + home.resolve("agent/opensearch-agent.jar") + "\n"
+                        + "--add-opens=java.base/java.nio=ALL-UNNAMED\n-Djava.io.tmpdir=" + directory + "\n");
         List<String> command = new ArrayList<>();
         if (System.getProperty("user.name").equals("root")) {
             // OpenSearch does not run as root.
             command.addAll(List.of("setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"));
         }
         command.add(home.resolve("bin/opensearch").toString());
-        ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).redirectOutput(logFile.toFile());
-        builder.environment().put("OPENSEARCH_JAVA_HOME", prefix.resolve("lib/jvm").toString());
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile());
+        builder.environment()
+                .put("OPENSEARCH_JAVA_HOME", prefix.resolve("lib/jvm").toString());
         builder.environment().put("OPENSEARCH_PATH_CONF", directory.toString());
         builder.environment().put("OPENSEARCH_TMPDIR", directory.toString());
         process = builder.start();
@@ -52,7 +56,9 @@ final class OpenSearchProcess implements AutoCloseable {
 
     URI awaitAddress() throws IOException {
         Path portsFile = directory.resolve("logs/http.ports");
-        TestCluster.waitFor("OpenSearch to listen").failFast("OpenSearch exited", () -> !process.isAlive()).until(() -> Files.exists(portsFile));
+        TestCluster.waitFor("OpenSearch to listen")
+                .failFast("OpenSearch exited", () -> !process.isAlive())
+                .until(() -> Files.exists(portsFile));
         return URI.create("http://" + Files.readAllLines(portsFile).getFirst());
     }
 

@@ -1,14 +1,15 @@
 package dev.tidemark.cli;
 
-import java.util.stream.IntStream;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Compares two response bodies, apart from timings, shard bookkeeping and the wording of errors. */
 final class ResponseComparison {
-    private static final Set<String> IGNORED_KEYS = Set.of("took", "_shards", "_replication", "terminated_early", "doc_count_error_upper_bound");
+    private static final Set<String> IGNORED_KEYS =
+            Set.of("took", "_shards", "_replication", "terminated_early", "doc_count_error_upper_bound");
     private static final double RELATIVE_TOLERANCE = 1e-5;
 
     private ResponseComparison() {}
@@ -22,24 +23,33 @@ final class ResponseComparison {
             Set<String> keys = new TreeSet<>(expected.propertyNames());
             keys.addAll(actual.propertyNames());
             keys.removeAll(IGNORED_KEYS);
-            return keys.stream().flatMap(key -> findDifference(path + "." + key, expected.path(key), actual.path(key)).stream()).findFirst();
+            return keys.stream()
+                    .flatMap(key -> findDifference(path + "." + key, expected.path(key), actual.path(key)).stream())
+                    .findFirst();
         }
         if (expected.isArray() && actual.isArray() && expected.size() == actual.size()) {
-            return IntStream.range(0, expected.size()).boxed()
+            return IntStream.range(0, expected.size())
+                    .boxed()
                     .flatMap(i -> findDifference(path + "[" + i + "]", expected.get(i), actual.get(i)).stream())
                     .findFirst();
         }
         boolean equal = expected.equals(actual)
                 // Tidemark numbers the writes of all shards and indexes in one sequence.
                 || (path.endsWith("._seq_no") && expected.isNumber() && actual.isNumber())
-                || (expected.isFloatingPointNumber() && actual.isFloatingPointNumber()
-                        && Math.abs(expected.asDouble() - actual.asDouble()) <= RELATIVE_TOLERANCE * Math.abs(expected.asDouble()));
-        return equal ? Optional.empty() : Optional.of(path + ": expected " + abbreviate(expected) + ", got " + abbreviate(actual));
+                || (expected.isFloatingPointNumber()
+                        && actual.isFloatingPointNumber()
+                        && Math.abs(expected.asDouble() - actual.asDouble())
+                                <= RELATIVE_TOLERANCE * Math.abs(expected.asDouble()));
+        return equal
+                ? Optional.empty()
+                : Optional.of(path + ": expected " + abbreviate(expected) + ", got " + abbreviate(actual));
     }
 
     /** OpenSearch wraps the error of a shard in a generic one, and Tidemark reports it directly. */
-private static JsonNode findRootType(JsonNode error) {
-        return error.path("type").asString("").equals("search_phase_execution_exception") ? error.path("root_cause").path(0).path("type") : error.path("type");
+    private static JsonNode findRootType(JsonNode error) {
+        return error.path("type").asString("").equals("search_phase_execution_exception")
+                ? error.path("root_cause").path(0).path("type")
+                : error.path("type");
     }
 
     private static String abbreviate(JsonNode value) {

@@ -47,6 +47,7 @@ public final class Layouts {
         reader.rejectUnreadKeys();
         settings.put("number_of_shards", Integer.toString(shardCount));
         settings.put("number_of_replicas", Integer.toString(replicaCount));
+        sortProperties(settings);
 
         String mappingsJson = previous == null ? "{}" : previous.mappingsJson();
         if (mappings != null) {

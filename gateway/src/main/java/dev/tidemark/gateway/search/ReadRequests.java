@@ -2,6 +2,7 @@ package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.gateway.http.LineCursor;
 import dev.tidemark.gateway.search.DocumentLookup.Item;
 import dev.tidemark.gateway.search.SearchOperation.Search;
 import dev.tidemark.gateway.search.SearchOperation.Shape;
@@ -66,17 +67,11 @@ final class ReadRequests {
             @Nullable String defaultIndex, Map<String, String> urlParameters, byte[] bytes) {
         ReadParameters parameters = new ReadParameters(urlParameters);
         parameters.readNeutralParameters();
-        if (bytes.length > 0 && bytes[bytes.length - 1] != '\n') {
-            throw ApiException.illegalArgument("the _msearch body must end with a newline");
-        }
+        LineCursor lines = new LineCursor(bytes, "msearch");
         List<Search> searches = new ArrayList<>();
         ReadParameters header = null;
-        for (int start = 0, end = 0; end < bytes.length; end++) {
-            if (bytes[end] != '\n') {
-                continue;
-            }
-            ObjectNode line = ReadParameters.parseBody(bytes, start, end - start);
-            start = end + 1;
+        while (lines.advanceLine()) {
+            ObjectNode line = ReadParameters.parseBody(bytes, lines.getStart(), lines.getEnd() - lines.getStart());
             if (header == null) {
                 header = new ReadParameters(line);
             } else {

@@ -77,6 +77,9 @@ final class NodeSearch {
                     search.postFilter() == null ? query : addFilter(query, parser.parseQuery(search.postFilter()));
             return executeQueries(
                     query, hitQuery, new SortParser(schema).parseOrder(search.sort(), search.searchAfter()));
+        } catch (IllegalArgumentException e) {
+            // Lucene rejects some queries only when it rewrites them, such as boosts whose product overflows.
+            throw new ApiException(400, "query_shard_exception", "failed to execute query: " + e.getMessage(), e);
         } catch (IndexSearcher.TooManyClauses e) {
             throw new ApiException(
                     400,
@@ -95,7 +98,7 @@ final class NodeSearch {
                 readShard(segment.view().getShard(), () -> {
                     segment.collectMatches(
                             weights.getWeight(segment),
-                            aggregations.createLeafCollector(segment.leaf().reader()),
+                            aggregations.createLeafCollector(segment.leaf().reader(), deadline::throwIfExpired),
                             deadline);
                     return segment;
                 });

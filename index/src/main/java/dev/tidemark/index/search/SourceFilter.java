@@ -78,6 +78,9 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     }
 
     private @Nullable JsonNode filterValue(JsonNode value, String path, boolean included) {
+        if (included && excludes.stream().noneMatch(pattern -> canMatchBelow(pattern, path + "."))) {
+            return value;
+        }
         if (value.isObject()) {
             ObjectNode filtered = filterObject(value, path + ".", included);
             return included || !filtered.isEmpty() ? filtered : null;
@@ -86,14 +89,20 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
             ArrayNode filtered = Json.MAPPER.createArrayNode();
             for (JsonNode element : value) {
                 JsonNode filteredElement = filterValue(element, path, included);
-                // As in OpenSearch, an empty object or array inside an array is dropped.
-if (filteredElement != null && !(filteredElement.isContainer() && filteredElement.isEmpty())) {
+                // As in OpenSearch, an empty object or array inside a filtered array is dropped.
+                if (filteredElement != null && !(filteredElement.isContainer() && filteredElement.isEmpty())) {
                     filtered.add(filteredElement);
                 }
             }
             return included || !filtered.isEmpty() ? filtered : null;
         }
         return included ? value : null;
+    }
+
+    private static boolean canMatchBelow(String pattern, String prefix) {
+        int wildcardIndex = pattern.indexOf('*');
+        return pattern.startsWith(prefix)
+                || (wildcardIndex >= 0 && prefix.startsWith(pattern.substring(0, wildcardIndex)));
     }
 
     /** A key with dots stands for nested objects, so a pattern also applies to it through each of its ancestors. */

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a search's aggregations over any number of segments, of any shards. Not thread-safe. */
 public final class AggregationCollector {
+    private static final int DEADLINE_CHECK_INTERVAL = 256;
+
     private final SubAggregations aggregations;
     private final BucketBudget budget;
     private final Accumulator.Bucket root;
@@ -20,7 +22,8 @@ public final class AggregationCollector {
         root = this.aggregations.createBucket();
     }
 
-    public LeafCollector createLeafCollector(LeafReader segment) {
+    /** One document can fill many buckets, so {@code deadlineCheck} runs at short intervals. */
+    public LeafCollector createLeafCollector(LeafReader segment, Runnable deadlineCheck) {
         return new LeafCollector() {
             // Opened at the first match, which most small segments do not have.
 
@@ -35,6 +38,9 @@ public final class AggregationCollector {
                     collector = aggregations.openSegment(segment, budget);
                 }
                 collector.collectDocument(docId, root);
+                if (root.docCount % DEADLINE_CHECK_INTERVAL == 0) {
+                    deadlineCheck.run();
+                }
             }
         };
     }

@@ -127,7 +127,8 @@ final class TermsAggregation extends BucketAggregation {
     PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive) {
         List<Map.Entry<Object, Accumulator.Bucket>> buckets =
                 new ArrayList<>(((Accumulator.Buckets) accumulator).buckets().entrySet());
-        buckets.removeIf(bucket -> !keyFilter.test(bucket.getKey()) || (complete && bucket.getValue().docCount < minDocCount));
+        buckets.removeIf(
+                bucket -> !keyFilter.test(bucket.getKey()) || (complete && bucket.getValue().docCount < minDocCount));
         Comparator<Map.Entry<Object, Accumulator.Bucket>> byKey = Map.Entry.comparingByKey(BucketOrder::compareKeys);
         String firstCriterion = order.criteria().getFirst();
         boolean byCount = order.criteria().subList(1, order.criteria().size()).stream()
@@ -135,7 +136,7 @@ final class TermsAggregation extends BucketAggregation {
                 && firstCriterion.equals(BucketOrder.COUNT_DESCENDING);
         long keptCount = buckets.size();
         // Buckets under min_doc_count are not part of sum_other_doc_count, and only their merged counts identify them.
-if (byCount && (complete || (!exhaustive && minDocCount == 1))) {
+        if (byCount && (complete || (!exhaustive && minDocCount == 1))) {
             keptCount = Math.min(keptCount, complete ? size : nodeSize);
             selectTop(
                     buckets,
@@ -194,7 +195,10 @@ if (byCount && (complete || (!exhaustive && minDocCount == 1))) {
         }
         long otherCount =
                 partials.stream().mapToLong(PartialAggregate::omittedDocCount).sum()
-                        + merged.stream().mapToLong(bucket -> bucket.docCount).filter(count -> count >= minDocCount).sum()
+                        + merged.stream()
+                                .mapToLong(bucket -> bucket.docCount)
+                                .filter(count -> count >= minDocCount)
+                                .sum()
                         - selected.stream().mapToLong(bucket -> bucket.docCount).sum();
         ObjectNode result = Json.MAPPER
                 .createObjectNode()

@@ -90,11 +90,13 @@ final class FieldQueries {
                     LongPoint.newSetQuery(field.getName(), numbers),
                     SortedNumericDocValuesField.newSlowSetQuery(field.getName(), numbers));
         }
-        if (field instanceof NumericMapping numeric && numeric.getType() == NumericType.BOOLEAN && values.stream().map(numeric::parseValue).distinct().count() == 1) {
-// As in OpenSearch, one boolean value is scored as a term.
-return createTermQuery(field, values.getFirst());
-}
-BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
+        if (field instanceof NumericMapping numeric
+                && numeric.getType() == NumericType.BOOLEAN
+                && values.stream().map(numeric::parseValue).distinct().count() == 1) {
+            // As in OpenSearch, one boolean value is scored as a term.
+            return createTermQuery(field, values.getFirst());
+        }
+        BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
         values.forEach(value -> disjunction.add(createTermQuery(field, value), Occur.SHOULD));
         return new ConstantScoreQuery(disjunction.build());
     }
@@ -198,8 +200,10 @@ BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
             return SortedNumericDocValuesField.newSlowRangeQuery(name, minimum, maximum);
         }
         if (field.getType() == NumericType.BOOLEAN) {
-            if (minimum <= 0 && maximum >= 1) { return new ConstantScoreQuery(field.createExistsQuery()); }
-return minimum > 1 || maximum < 0 ? NO_MATCH : new TermQuery(field.createBooleanTerm(maximum));
+            if (minimum <= 0 && maximum >= 1) {
+                return new ConstantScoreQuery(field.createExistsQuery());
+            }
+            return minimum > 1 || maximum < 0 ? NO_MATCH : new TermQuery(field.createBooleanTerm(maximum));
         }
         return field.hasDocValues()
                 ? LongField.newRangeQuery(name, minimum, maximum)

@@ -63,7 +63,8 @@ public final class QueryParser {
                     "a query must be an object with one key, its type; got the keys " + clause.propertyNames());
         }
         String type = clause.propertyNames().iterator().next();
-        JsonObjectReader body = new JsonObjectReader(clause.get(type), type, type.equals("bool") ? "x_content_parse_exception" : ERROR_TYPE);
+        JsonObjectReader body = new JsonObjectReader(
+                clause.get(type), type, type.equals("bool") ? "x_content_parse_exception" : ERROR_TYPE);
         return switch (type) {
             case "match_all" -> finishQuery(MatchAllDocsQuery.INSTANCE, body);
             case "match_none" -> finishQuery(FieldQueries.NO_MATCH, body);

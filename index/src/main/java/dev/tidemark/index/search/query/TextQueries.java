@@ -1,8 +1,5 @@
 package dev.tidemark.index.search.query;
 
-import org.apache.lucene.search.PhraseQuery;
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.MultiPhraseQuery;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.FieldMapping;
@@ -19,11 +16,12 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BlendedTermQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.SynonymQuery;
-import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.QueryBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -148,7 +146,11 @@ final class TextQueries {
         if (query == null) {
             return zeroTermsQuery;
         }
-        if (!hasPositions && slop >= 0 && (query instanceof PhraseQuery || query instanceof MultiPhraseQuery || query instanceof BooleanQuery)) {
+        if (!hasPositions
+                && slop >= 0
+                && (query instanceof PhraseQuery
+                        || query instanceof MultiPhraseQuery
+                        || query instanceof BooleanQuery)) {
             throw new IllegalArgumentException(
                     "field [" + field.getName() + "] has no positions, which a phrase query needs");
         }

@@ -42,7 +42,8 @@ public final class HitOrder {
         return scoreIndex >= 0;
     }
 
-    boolean isScoreFirst() { return columns[0] instanceof SortColumn.Score score && score.descending();
+    boolean isScoreFirst() {
+        return columns[0] instanceof SortColumn.Score score && score.descending();
     }
 
     int compareValues(Object[] left, Object[] right) {

@@ -55,7 +55,7 @@ public final class TopHitsCollector {
         this.order = order;
         this.capacity = capacity;
         this.hitCountLimit = hitCountLimit;
-        this.trackScores = trackScores && capacity > 0;
+        this.trackScores = trackScores && capacity > 0 && !order.isScoreFirst();
         this.needsScores = capacity > 0 && (trackScores || order.needsScores());
         queue = new PriorityQueue<>((left, right) -> order.compareValues(right.values(), left.values()));
     }
@@ -233,7 +233,7 @@ public final class TopHitsCollector {
                 queue.remove();
             }
             queue.add(new Candidate(segmentIndex, docId, score, values));
-maxScore = order.isScoreFirst() ? Math.max(maxScore, score) : maxScore;
+            maxScore = order.isScoreFirst() ? Math.max(maxScore, score) : maxScore;
             bottom = queue.size() == capacity ? Objects.requireNonNull(queue.peek()) : null;
         }
 

@@ -1,0 +1,100 @@
+package dev.tidemark.core.mapping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.Settings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LayoutsTest {
+    static Layout parseLayout(String body, Layout previous) {
+        return Layouts.parseLayout(Json.MAPPER.readTree(body.replace('\'', '"')), previous, Settings.DEFAULTS);
+    }
+
+    @Test
+    void normalizesEverySpellingOfSettingsAndFieldNames() {
+        Layout nested = parseLayout("""
+                {'settings': {'index': {'number_of_shards': 3, 'sort': {'field': 'a.b'}}},
+                 'mappings': {'properties': {'a': {'type': 'object', 'properties': {'b': {'type': 'long'}}}}}}""", null);
+        Layout dotted = parseLayout("""
+                {'settings': {'sort.field': 'a.b', 'index.number_of_shards': '3'},
+                 'mappings': {'properties': {'a.b': {'type': 'long'}}}}""", null);
+
+        assertThat(dotted).isEqualTo(nested);
+        assertThat(nested.shardCount()).isEqualTo(3);
+        assertThat(nested.replicaCount()).isEqualTo(1);
+        assertThat(parseLayout(
+                        "{'settings':" + Layouts.renderSettings(nested) + ",'mappings':"
+                                + Layouts.renderMappings(nested) + "}",
+                        null))
+                .isEqualTo(nested);
+    }
+
+    @Test
+    void keepsWhatARebuildOmitsAndResetsNullSettings() {
+        Layout first = parseLayout("""
+                {'settings': {'number_of_replicas': 2, 'allow_recreate': true, 'sort.field': 'a',
+                              'analysis.analyzer.mine.type': 'english'},
+                 'mappings': {'properties': {'a': {'type': 'long'}, 't': {'type': 'text', 'analyzer': 'mine'}}}}""", null);
+
+        Layout second =
+                parseLayout("{'settings': {'number_of_shards': 4, 'analysis.analyzer.other.type': 'simple'}}", first);
+
+        assertThat(second)
+                .extracting(Layout::shardCount, Layout::replicaCount, Layout::allowRecreate, Layout::mappingsJson)
+                .containsExactly(4, 2, true, first.mappingsJson());
+        assertThat(Schema.of(second).getSortKeys()).hasSize(1);
+        assertThat(Schema.of(parseLayout("{'settings': {'sort': null}}", second))
+                        .getSortKeys())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'aliases': {}} | aliases
+            {'settings': {'refresh_interval': '1s'}} | refresh_interval
+            {'settings': {'number_of_shards': 0}} | number_of_shards
+            {'settings': {'number_of_shards': 1, 'index.number_of_shards': 2}} | number_of_shards
+            {'settings': {'sort.field': 'absent'}} | absent
+            {'settings': {'analysis.filter.f.type': 'shingle'}} | shingle
+            {'settings': {'analysis.filter.f': {'type': 'stemmer', 'language': 'klingon'}}} | klingon
+            {'settings': {'analysis.filter.f': {'type': 'synonym', 'synonyms_path': 'a.txt'}}} | synonyms_path
+            {'mappings': {'dynamic': true}} | dynamic
+            {'mappings': {'properties': {'a': {'type': 'nested'}}}} | nested
+            {'mappings': {'properties': {'a': {'type': 'text', 'fielddata': true}}}} | fielddata
+            {'mappings': {'properties': {'a': {'type': 'long', 'null_value': 'zero'}}}} | zero
+            {'mappings': {'properties': {'a': {'type': 'long', 'copy_to': 'absent'}}}} | absent
+            {'mappings': {'properties': {'_id': {'type': 'keyword'}}}} | _id
+            """)
+    void namesWhatItRejects(String body, String expectedName) {
+        assertThatThrownBy(() -> parseLayout(body, null))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        error -> assertThat(error.getStatus()).isEqualTo(400))
+                .hasMessageContaining(expectedName);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"english", "porter2", "german", "light_german", "minimal_french", "lithuanian", "czech", "arabic"
+            })
+    void findsStemmers(String language) {
+        Layout layout = parseLayout(
+                "{'settings': {'analysis': {'filter.f': {'type': 'stemmer', 'language': '" + language
+                        + "'}, 'analyzer.a': {'tokenizer': 'standard', 'filter': 'f'}}}}",
+                null);
+
+        assertThat(Schema.of(layout)
+                        .getAnalyzers()
+                        .getAnalyzer("a")
+                        .normalize("field", "x")
+                        .utf8ToString())
+                .isEqualTo("x");
+    }
+}

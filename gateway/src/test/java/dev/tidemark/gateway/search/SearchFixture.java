@@ -1,0 +1,291 @@
+package dev.tidemark.gateway.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.read.ReadPoint;
+import dev.tidemark.gateway.read.ReadResult;
+import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.index.ShardView;
+import dev.tidemark.index.ShardViews;
+import dev.tidemark.index.search.ShardSearchRequest;
+import dev.tidemark.index.search.ShardSearchService;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Message;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.SimulatedNetwork;
+import dev.tidemark.transport.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.NoMergePolicy;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import tools.jackson.databind.JsonNode;
+
+/** The index {@code items} in memory, behind the real read operations and shard search service. */
+final class SearchFixture implements RegionReader, ReadSession, ShardViews, AutoCloseable {
+    static final long WATERMARK = 1_000_000;
+
+    final ReadOperations operations;
+    final AtomicInteger openViewCount = new AtomicInteger();
+    final AtomicInteger exhaustiveRequestCount = new AtomicInteger();
+    final List<ShardId> failedShards = new CopyOnWriteArrayList<>();
+
+    /** The number of requests over which each scatter spreads the shards. */
+    volatile int nodeCount = 1;
+
+    /** Runs on a search thread whenever it obtains a searcher. */
+    volatile Runnable searcherHook = () -> {};
+
+    private final Layout layout;
+    private final Catalog catalog;
+    private final List<IndexSearcher> searchers = new ArrayList<>();
+    private final LocalEndpoint endpoint = new LocalEndpoint();
+    private final ThreadEventLoop loop = new ThreadEventLoop("search-test");
+    private final ShardSearchService service;
+
+    /** Applies {@code puts} in order, in segments whose sizes depend on {@code segmentSeed}. */
+    SearchFixture(String definition, List<Put> puts, long segmentSeed, Map<String, String> settings)
+            throws IOException {
+        layout = Layouts.parseLayout(parseJson(definition), null, Settings.DEFAULTS);
+        Random random = new Random(segmentSeed);
+        for (int shardNumber = 0; shardNumber < layout.shardCount(); shardNumber++) {
+            HashRange range = HashRange.ofShard(shardNumber, layout.shardCount());
+            searchers.add(buildShard(
+                    puts.stream()
+                            .filter(put -> range.contains(HashRange.hashId(put.id())))
+                            .toList(),
+                    random));
+        }
+        Topology topology = new Topology(
+                "eu", List.of(new NodeSpec("eu-1", "eu", List.of(Role.values()), "127.0.0.1", 1, 2, 3, Map.of())));
+        Generation generation = new Generation(1, 1, layout, Generation.Source.HOME, Map.of());
+        catalog = new Catalog(
+                1,
+                History.EMPTY,
+                topology,
+                List.of(new IndexMetadata(1, "items", List.of(generation), Map.of(), null)),
+                Settings.DEFAULTS);
+        RoleContext simulated =
+                new SimulatedNetwork(new Simulation(0), topology).startRole("eu-1", Role.INDEX, new Settings(settings));
+        RoleContext context = new RoleContext(
+                simulated.node(),
+                simulated.membership(),
+                simulated.settings(),
+                endpoint,
+                loop,
+                random,
+                simulated.metrics());
+        service = ShardSearchService.start(context, this);
+        operations = new ReadOperations(context, this);
+    }
+
+    /** Parses JSON that is written with single quotes. */
+    static JsonNode parseJson(String text) {
+        return Json.MAPPER.readTree(text.replace('\'', '"'));
+    }
+
+    private IndexSearcher buildShard(List<Put> puts, Random random) throws IOException {
+        Schema schema = Schema.of(layout);
+        IndexWriterConfig config = new IndexWriterConfig(schema.getAnalyzer())
+                .setIndexSort(schema.getIndexSort())
+                .setMergePolicy(NoMergePolicy.INSTANCE);
+        try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
+            for (int i = 0; i < puts.size(); i++) {
+                writer.updateDocument(
+                        StoredDocuments.createIdTerm(puts.get(i).id()), schema.createDocument(puts.get(i)));
+                if (i > puts.size() * 3 / 4 && random.nextInt(puts.size()) < 24) {
+                    writer.flush();
+                }
+            }
+            return new IndexSearcher(DirectoryReader.open(writer));
+        }
+    }
+
+    CompletableFuture<ReadResponse> startSearch(String body) {
+        return operations.search("items", Map.of(), body.replace('\'', '"').getBytes(UTF_8), FreshnessDemand.NONE);
+    }
+
+    JsonNode executeSearch(String body) {
+        return Json.MAPPER.readTree(startSearch(body).join().body());
+    }
+
+    @Override
+    public <T> CompletableFuture<ReadResult<T>> read(
+            FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation) {
+        ReadPoint point = new ReadPoint("eu", new Tick(WATERMARK, 1, 1), catalog, 12L, false);
+        return operation.apply(this).handle((value, failure) -> {
+            if (failure != null && !(Futures.unwrapFailure(failure) instanceof ApiException)) {
+                throw new AssertionError(failure);
+            }
+            return failure == null
+                    ? new ReadResult.Success<>(point, value)
+                    : new ReadResult.Failure<>(point, (ApiException) Futures.unwrapFailure(failure));
+        });
+    }
+
+    @Override
+    public Optional<RegionStatus> findRegionStatus() {
+        return Optional.empty();
+    }
+
+    @Override
+    public long getWatermark() {
+        return WATERMARK;
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public Generation getActiveGeneration(IndexMetadata index) {
+        return index.getTargetGeneration();
+    }
+
+    @Override
+    public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
+            List<ShardId> shards, Function<List<ShardId>, Request<R>> requestFactory) {
+        List<CompletableFuture<NodeResponse<R>>> calls =
+                shards.stream()
+                        .collect(Collectors.groupingBy(shard -> shard.shardNumber() % nodeCount))
+                        .values()
+                        .stream()
+                        .map(group -> callNode("eu-1", requestFactory.apply(group))
+                                .thenApply(response -> new NodeResponse<>("eu-1", group, response)))
+                        .toList();
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callNode(String node, Request<R> request) {
+        if (request instanceof ShardSearchRequest search && search.exhaustive()) {
+            exhaustiveRequestCount.incrementAndGet();
+        }
+        return endpoint.call(endpoint.getAddress(), Lane.REQUEST, request, Duration.ZERO);
+    }
+
+    @Override
+    public Optional<ShardView> acquireView(ShardId shard, long seqNo) {
+        openViewCount.incrementAndGet();
+        return Optional.of(new ShardView() {
+            @Override
+            public ShardId getShard() {
+                return shard;
+            }
+
+            @Override
+            public Layout getLayout() {
+                return layout;
+            }
+
+            @Override
+            public IndexSearcher getSearcher() {
+                searcherHook.run();
+                return searchers.get(shard.shardNumber());
+            }
+
+            @Override
+            public void close() {
+                openViewCount.decrementAndGet();
+            }
+        });
+    }
+
+    @Override
+    public void failReplica(ShardId shard, Throwable cause) {
+        failedShards.add(shard);
+    }
+
+    @Override
+    public void close() {
+        service.close();
+        loop.close();
+    }
+
+    /** Calls the handlers directly, and passes each response through its wire format. */
+    private static final class LocalEndpoint implements Endpoint {
+        private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
+
+        @Override
+        public Address getAddress() {
+            return new Address("eu-1", Role.GATEWAY);
+        }
+
+        @Override
+        public void send(Address destination, Lane lane, Message message) {
+            handlers.get(message.getClass()).apply(message).join();
+        }
+
+        @Override
+        public <R> CompletableFuture<R> call(Address destination, Lane lane, Request<R> request, Duration timeout) {
+            return handlers.get(request.getClass())
+                    .apply(request)
+                    .thenApply(response -> Json.BINARY_MAPPER.readValue(
+                            Json.BINARY_MAPPER.writeValueAsBytes(response), request.getResponseType()));
+        }
+
+        @Override
+        public <M extends Message> void onMessage(Class<M> type, Executor executor, BiConsumer<Address, M> handler) {
+            handlers.put(
+                    type,
+                    message -> CompletableFuture.runAsync(
+                            () -> handler.accept(getAddress(), type.cast(message)), executor));
+        }
+
+        @Override
+        public <R, Q extends Request<R>> void onRequest(
+                Class<Q> type, Executor executor, BiFunction<Address, Q, CompletableFuture<R>> handler) {
+            handlers.put(type, request -> handler.apply(getAddress(), type.cast(request)));
+        }
+
+        @Override
+        public boolean isResponsive(String node) {
+            return true;
+        }
+    }
+}
