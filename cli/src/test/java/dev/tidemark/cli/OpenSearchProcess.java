@@ -11,17 +11,6 @@ import org.apache.lucene.util.IOUtils;
 
 /** A single OpenSearch node on free loopback ports, with its files in a temporary directory. */
 final class OpenSearchProcess implements AutoCloseable {
-    private static final String CONFIGURATION = """
-            discovery.type: single-node
-            network.host: 127.0.0.1
-            http.port: 0
-            transport.port: 0
-            node.portsfile: true
-            cluster.routing.allocation.disk.threshold_enabled: false
-            action.auto_create_index: false
-            path.data: %1$s/data
-            path.logs: %1$s/logs
-            """;
 
     private final Path directory;
     private final Process process;
@@ -31,7 +20,17 @@ final class OpenSearchProcess implements AutoCloseable {
         Path home = prefix.resolve("libexec/opensearch");
         directory = Files.createTempDirectory("opensearch");
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
-        Files.writeString(directory.resolve("opensearch.yml"), CONFIGURATION.formatted(directory));
+        Files.writeString(directory.resolve("opensearch.yml"), """
+            discovery.type: single-node
+            network.host: 127.0.0.1
+            http.port: 0
+            transport.port: 0
+            node.portsfile: true
+            cluster.routing.allocation.disk.threshold_enabled: false
+            action.auto_create_index: false
+            path.data: %1$s/data
+            path.logs: %1$s/logs
+            """.formatted(directory));
         Files.copy(home.resolve("config/log4j2.properties"), directory.resolve("log4j2.properties"));
         Files.writeString(
                 directory.resolve("jvm.options"),

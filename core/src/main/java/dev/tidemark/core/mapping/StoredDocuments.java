@@ -1,5 +1,6 @@
 package dev.tidemark.core.mapping;
 
+import java.util.zip.CRC32C;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
@@ -40,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  *       home store, and a hash range is a term range.
  *   <li>{@code _seq_no}: numeric doc values.
  *   <li>{@code _source}: binary doc values with the format version, the document version, the id and the source, so
- *       that a hit costs one uncompressed read.
+ *       that a hit costs one uncompressed read. A CRC-32C follows, because Lucene does not verify a file's checksum on
+ *       a random read, and these bytes go to clients and into rebuilds unparsed.
  * </ul>
  */
 public final class StoredDocuments {
@@ -63,12 +65,13 @@ public final class StoredDocuments {
     public static List<IndexableField> createUnindexedDocument(Put put) {
         BytesRef idTerm = createIdTerm(put.id()).bytes();
         int idLength = idTerm.length - Integer.BYTES;
-        ByteBuffer stored = ByteBuffer.allocate(HEADER_BYTES + idLength + put.source().length)
+        ByteBuffer stored = ByteBuffer.allocate(HEADER_BYTES + idLength + put.source().length + Integer.BYTES)
                 .put(FORMAT_VERSION)
                 .putLong(put.version())
                 .putInt(idLength)
                 .put(idTerm.bytes, idTerm.offset + Integer.BYTES, idLength)
                 .put(put.source());
+stored.putInt(computeChecksum(stored.array(), 0, stored.position()));
         List<IndexableField> document = new ArrayList<>(16);
         document.add(new StringField(ID_FIELD, idTerm, Field.Store.NO));
         document.add(new NumericDocValuesField(SEQ_NO_FIELD, put.seqNo()));
@@ -159,16 +162,20 @@ public final class StoredDocuments {
         }
         BytesRef value = sources.advanceExact(docId) ? sources.binaryValue() : new BytesRef();
         ByteBuffer stored = ByteBuffer.wrap(value.bytes, value.offset, value.length);
-        if (value.length < HEADER_BYTES || stored.get() != FORMAT_VERSION) {
+        int contentLength = value.length - Integer.BYTES;
+if (contentLength < HEADER_BYTES || stored.getInt(value.offset + contentLength) != computeChecksum(value.bytes, value.offset, contentLength) || stored.get() != FORMAT_VERSION) {
             throw new CorruptIndexException("document " + docId + " has no valid " + SOURCE_FIELD, reader.toString());
         }
         long version = stored.getLong();
         int idLength = stored.getInt();
-        if (idLength < 0 || idLength > stored.remaining()) {
-            throw new CorruptIndexException("document " + docId + " has id length " + idLength, reader.toString());
-        }
+        
         String id = new String(value.bytes, stored.position(), idLength, StandardCharsets.UTF_8);
-        byte[] source = Arrays.copyOfRange(value.bytes, stored.position() + idLength, stored.limit());
-        return new Put(readSeqNo(docId), indexId, id, version, source);
-    }
+        byte[] source = Arrays.copyOfRange(value.bytes, stored.position() + idLength, value.offset + contentLength);
+        return new Put(readSeqNo(docId), indexId, id, version, source); }
+
+private static int computeChecksum(byte[] bytes, int offset, int length) {
+CRC32C checksum = new CRC32C();
+checksum.update(bytes, offset, length);
+return (int) checksum.getValue();
+}
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.core.mapping;
 
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.CorruptIndexException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -173,8 +175,18 @@ class SchemaTest {
         }
     }
 
-    @Property(seed = "1")
-    void parsesDatesAsJavaPrintsThem(
+    @Test
+void detectsACorruptedSource() throws IOException {
+List<IndexableField> document = StoredDocuments.createUnindexedDocument(new Put(1, 1, "id", 1, "{\"price\":100}".getBytes(UTF_8)));
+byte[] stored = document.getLast().binaryValue().bytes;
+stored[stored.length - 6] ^= 1;
+try (IndexWriter writer = openWriter()) {
+writer.addDocument(document);
+try (DirectoryReader reader = DirectoryReader.open(writer)) {
+assertThatThrownBy(() -> StoredDocuments.findDocument(reader, 1, "id")).isInstanceOf(CorruptIndexException.class);
+}}}
+
+@Property(seed = "1") void parsesDatesAsJavaPrintsThem(
             @ForAll @LongRange(min = -5_000_000_000_000L, max = 200_000_000_000_000L) long millis,
             @ForAll @IntRange(min = -12, max = 14) int offsetHours) {
         String text = Instant.ofEpochMilli(millis)
