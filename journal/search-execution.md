@@ -58,6 +58,7 @@ The first run had 405 differences in about 6,900 requests.
 | `sum_other_doc_count` included buckets under `min_doc_count` | It excludes them |
 | `minimum_should_match` applied to a `bool` with only `must_not` | It is ignored there |
 | `terms` and `range` on a boolean had a constant score | One value is scored as a term |
+| A `long` accepted a string with surrounding spaces (found by a second seed) | Only the narrower types do |
 | A one-token phrase on a keyword field was rejected | It is a term query |
 
 Others were OpenSearch's own; `docs/compatibility.md` lists them. A wrong guess: empty buckets in `range` aggregations

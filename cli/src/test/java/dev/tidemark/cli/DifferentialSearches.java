@@ -56,7 +56,7 @@ record DifferentialSearches(RandomJson random, DifferentialDocuments documents) 
         // hits among ties, and miscounts under a post_filter.
         if (search.has("sort")
                 ? search.has("post_filter")
-                : search.path("query").toString().contains("range")) {
+                : (search.path("query") + " " + search.path("post_filter")).contains("range")) {
             search.put("track_total_hits", true);
         }
         return search;

@@ -207,7 +207,10 @@ class OpenSearchDifferentialIT {
         JsonNode hits = compareRequest("search", "POST", path, search.toString())
                 .path("hits")
                 .path("hits");
-        if (hits.path(hits.size() - 1).has("sort") && random.nextInt(3) == 0) {
+        // OpenSearch can fail with status 500 if the first value of search_after is null.
+        if (hits.path(hits.size() - 1).has("sort")
+                && random.nextInt(3) == 0
+                && !hits.get(hits.size() - 1).at("/sort/0").isNull()) {
             search.set("search_after", hits.get(hits.size() - 1).get("sort")).remove(List.of("from", "aggs"));
             compareRequest("search_after", "POST", path, search.toString());
         }

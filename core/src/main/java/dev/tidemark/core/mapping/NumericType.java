@@ -74,7 +74,9 @@ public enum NumericType {
             return encodeDouble(value);
         }
         try {
-            long value = isPlainInteger(text) ? Long.parseLong(text) : roundDecimal(text, rounding);
+            long value = isPlainInteger(text)
+                    ? Long.parseLong(text)
+                    : roundDecimal(this == LONG ? text : text.trim(), rounding);
             if (value >= minimum && value <= maximum) {
                 return value;
             }
@@ -99,7 +101,7 @@ public enum NumericType {
         if (text.length() > MAX_NUMBER_LENGTH || !(magnitude < 1e19)) {
             throw new ArithmeticException("out of range");
         }
-        BigDecimal value = magnitude < 1 ? BigDecimal.valueOf(Double.parseDouble(text)) : new BigDecimal(text.trim());
+        BigDecimal value = magnitude < 1 ? BigDecimal.valueOf(Double.parseDouble(text)) : new BigDecimal(text);
         return value.setScale(0, rounding).longValueExact();
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.core.mapping;
 
-import java.util.zip.CRC32C;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.NumericDocValuesField;
@@ -71,7 +71,7 @@ public final class StoredDocuments {
                 .putInt(idLength)
                 .put(idTerm.bytes, idTerm.offset + Integer.BYTES, idLength)
                 .put(put.source());
-stored.putInt(computeChecksum(stored.array(), 0, stored.position()));
+        stored.putInt(computeChecksum(stored.array(), 0, stored.position()));
         List<IndexableField> document = new ArrayList<>(16);
         document.add(new StringField(ID_FIELD, idTerm, Field.Store.NO));
         document.add(new NumericDocValuesField(SEQ_NO_FIELD, put.seqNo()));
@@ -163,19 +163,23 @@ stored.putInt(computeChecksum(stored.array(), 0, stored.position()));
         BytesRef value = sources.advanceExact(docId) ? sources.binaryValue() : new BytesRef();
         ByteBuffer stored = ByteBuffer.wrap(value.bytes, value.offset, value.length);
         int contentLength = value.length - Integer.BYTES;
-if (contentLength < HEADER_BYTES || stored.getInt(value.offset + contentLength) != computeChecksum(value.bytes, value.offset, contentLength) || stored.get() != FORMAT_VERSION) {
+        if (contentLength < HEADER_BYTES
+                || stored.getInt(value.offset + contentLength)
+                        != computeChecksum(value.bytes, value.offset, contentLength)
+                || stored.get() != FORMAT_VERSION) {
             throw new CorruptIndexException("document " + docId + " has no valid " + SOURCE_FIELD, reader.toString());
         }
         long version = stored.getLong();
         int idLength = stored.getInt();
-        
+
         String id = new String(value.bytes, stored.position(), idLength, StandardCharsets.UTF_8);
         byte[] source = Arrays.copyOfRange(value.bytes, stored.position() + idLength, value.offset + contentLength);
-        return new Put(readSeqNo(docId), indexId, id, version, source); }
+        return new Put(readSeqNo(docId), indexId, id, version, source);
+    }
 
-private static int computeChecksum(byte[] bytes, int offset, int length) {
-CRC32C checksum = new CRC32C();
-checksum.update(bytes, offset, length);
-return (int) checksum.getValue();
-}
+    private static int computeChecksum(byte[] bytes, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, length);
+        return (int) checksum.getValue();
+    }
 }

@@ -1,7 +1,5 @@
 package dev.tidemark.core.mapping;
 
-import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.index.CorruptIndexException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,9 +23,11 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
@@ -176,17 +176,22 @@ class SchemaTest {
     }
 
     @Test
-void detectsACorruptedSource() throws IOException {
-List<IndexableField> document = StoredDocuments.createUnindexedDocument(new Put(1, 1, "id", 1, "{\"price\":100}".getBytes(UTF_8)));
-byte[] stored = document.getLast().binaryValue().bytes;
-stored[stored.length - 6] ^= 1;
-try (IndexWriter writer = openWriter()) {
-writer.addDocument(document);
-try (DirectoryReader reader = DirectoryReader.open(writer)) {
-assertThatThrownBy(() -> StoredDocuments.findDocument(reader, 1, "id")).isInstanceOf(CorruptIndexException.class);
-}}}
+    void detectsACorruptedSource() throws IOException {
+        List<IndexableField> document =
+                StoredDocuments.createUnindexedDocument(new Put(1, 1, "id", 1, "{\"price\":100}".getBytes(UTF_8)));
+        byte[] stored = document.getLast().binaryValue().bytes;
+        stored[stored.length - 6] ^= 1;
+        try (IndexWriter writer = openWriter()) {
+            writer.addDocument(document);
+            try (DirectoryReader reader = DirectoryReader.open(writer)) {
+                assertThatThrownBy(() -> StoredDocuments.findDocument(reader, 1, "id"))
+                        .isInstanceOf(CorruptIndexException.class);
+            }
+        }
+    }
 
-@Property(seed = "1") void parsesDatesAsJavaPrintsThem(
+    @Property(seed = "1")
+    void parsesDatesAsJavaPrintsThem(
             @ForAll @LongRange(min = -5_000_000_000_000L, max = 200_000_000_000_000L) long millis,
             @ForAll @IntRange(min = -12, max = 14) int offsetHours) {
         String text = Instant.ofEpochMilli(millis)

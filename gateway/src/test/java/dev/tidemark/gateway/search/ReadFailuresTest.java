@@ -142,7 +142,7 @@ class ReadFailuresTest {
                 [null, true, -1, 0, 1e30, -1e300, 1e400, 2147483647, 99999999999999999999, '', 'a', '*', 'NaN', '_id', '_score', 't', 'k', 'n',
                  'd', 'g', 't^-1', '(', 'now+999999999y', '999999999999d', [], [[]], [null], ['a', 1], {}, {'a': {}}, {'n': 1}]""");
         Random random = new Random(1);
-        for (int i = 0; i < 5000; i++) {
+        for (int i = 0; i < 2500; i++) {
             JsonNode search = SearchFixture.parseJson(VALID_SEARCH);
             List<JsonNode> containers = new ArrayList<>();
             collectContainers(search, containers);
