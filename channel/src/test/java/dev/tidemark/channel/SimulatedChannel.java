@@ -17,6 +17,7 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.FaultyDisk;
 import dev.tidemark.transport.simulation.SimulatedDisk;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;

@@ -6,11 +6,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of the max-register that holds a region's read point. */
-final class RegisterProtocol {
+public final class RegisterProtocol {
     private RegisterProtocol() {}
 
     /** Raises the register to {@code candidate}, and reads it. */
-    record Exchange(Tick candidate) implements Request<RegisterValue> {
+    public record Exchange(Tick candidate) implements Request<RegisterValue> {
         @Override
         public Class<RegisterValue> getResponseType() {
             return RegisterValue.class;
@@ -18,7 +18,7 @@ final class RegisterProtocol {
     }
 
     /** Raises the sender's incarnation number to {@code incarnation}, and reads the register, also during recovery. */
-    record RegisterMerge(long incarnation) implements Request<RegisterValue> {
+    public record RegisterMerge(long incarnation) implements Request<RegisterValue> {
         @Override
         public Class<RegisterValue> getResponseType() {
             return RegisterValue.class;
@@ -32,7 +32,7 @@ final class RegisterProtocol {
      * @param empty whether the relay has seen no published point since its disk was created
      * @param lagNanos the upper bound on the lag of {@code tick} when the reply was made, or null if none is known
      */
-    record RegisterValue(
+    public record RegisterValue(
             String relay,
             Tick tick,
             Map<String, Long> incarnations,

@@ -2,7 +2,6 @@ package dev.tidemark.channel.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.channel.FaultyDisk;
 import dev.tidemark.channel.TestHistory;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -12,6 +11,7 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.FaultyDisk;
 import dev.tidemark.transport.simulation.SimulatedDisk;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;

@@ -3,9 +3,9 @@ package dev.tidemark.channel.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.CheckedShard;
-import dev.tidemark.channel.FaultyDisk;
 import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.transport.simulation.FaultyDisk;
 import dev.tidemark.transport.simulation.SimulatedNetwork.MessageFaults;
 import java.time.Duration;
 import java.util.List;

@@ -3,7 +3,6 @@ package dev.tidemark.channel.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.CheckedShard;
-import dev.tidemark.channel.FaultyDisk;
 import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.channel.TestHistory;
 import dev.tidemark.channel.backfill.BackfillChunk;
@@ -13,6 +12,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.HashRange;
+import dev.tidemark.transport.simulation.FaultyDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.CallException;
 import dev.tidemark.transport.Endpoint;
@@ -32,6 +33,7 @@ import java.util.function.Function;
 public final class SimulatedNetwork {
     private static final long LOCAL_DELAY_NANOS = Duration.ofMillis(1).toNanos() / 4;
     private static final long WAN_DELAY_NANOS = Duration.ofMillis(60).toNanos();
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
     private static final long MAX_REORDER_DELAY_NANOS = Duration.ofMillis(30).toNanos();
 
     /** The ratios of messages that are delayed, delivered twice and lost. A request is never delivered twice. */
@@ -56,7 +58,7 @@ public final class SimulatedNetwork {
     /** Starts {@code role} on {@code node}: in the node's process, or in a new one if that was killed. */
     public RoleContext startRole(String node, Role role, Settings settings) {
         Simulation.ProcessLoop loop = loops.compute(
-                node, (_, current) -> current == null || current.isKilled() ? simulation.createLoop() : current);
+                node, (_, current) -> current == null || current.isKilled() ? simulation.createLoop(node) : current);
         SimulatedEndpoint endpoint = new SimulatedEndpoint(new Address(node, role), loop);
         endpoints.put(endpoint.address, endpoint);
         return new RoleContext(
@@ -71,7 +73,7 @@ public final class SimulatedNetwork {
 
     /** Returns the process of {@code node}, to pause, resume or kill it. */
     public Simulation.ProcessLoop getProcess(String node) {
-        return loops.computeIfAbsent(node, _ -> simulation.createLoop());
+        return loops.computeIfAbsent(node, simulation::createLoop);
     }
 
     public void setMessageFaults(MessageFaults faults) {
@@ -145,7 +147,7 @@ public final class SimulatedNetwork {
                 loop.execute(() -> result.completeExceptionally(new CallException(firstHop + " is down", false)));
                 return result;
             }
-            loop.schedule(timeout, () -> result.completeExceptionally(new CallException("timeout", true)));
+            watchCall(result, firstHop, timeout);
             deliver(
                     destination,
                     request,
@@ -186,6 +188,20 @@ public final class SimulatedNetwork {
                     && !blocked.test(node, address.node());
         }
 
+        /** Fails the call at its timeout, or sooner once the connection to {@code firstHop} counts as lost. */
+        private void watchCall(CompletableFuture<?> result, String firstHop, Duration timeout) {
+            Simulation.ProcessLoop peer = getProcess(firstHop);
+            boolean last = timeout.compareTo(CONNECTION_TIMEOUT) <= 0;
+            EventLoop.Timer timer = loop.schedule(last ? timeout : CONNECTION_TIMEOUT, () -> {
+                if (last || peer.isKilled() || !isResponsive(firstHop)) {
+                    result.completeExceptionally(new CallException(last ? "timeout" : "connection lost", true));
+                } else {
+                    watchCall(result, firstHop, timeout.minus(CONNECTION_TIMEOUT));
+                }
+            });
+            result.whenComplete((_, _) -> timer.cancel());
+        }
+
         private void deliver(Address destination, Object payload, Consumer<CompletableFuture<?>> responder) {
             transmit(address.node(), destination, () -> {
                 SimulatedEndpoint receiver = endpoints.get(new Address(destination.node(), destination.role()));
@@ -202,11 +218,13 @@ public final class SimulatedNetwork {
         }
 
         /** A handler's failure of any other type is a bug, which ends the simulation. */
-        private static ApiException requireApiException(Throwable failure) {
+        private ApiException requireApiException(Throwable failure) {
             if (Futures.unwrapFailure(failure) instanceof ApiException apiException) {
                 return apiException;
             }
-            throw new AssertionError("a request handler failed", failure);
+            AssertionError error = new AssertionError("a request handler failed", failure);
+            simulation.reportFailure(error);
+            throw error;
         }
     }
 }

@@ -1,7 +1,6 @@
-package dev.tidemark.channel;
+package dev.tidemark.transport.simulation;
 
 import dev.tidemark.core.runtime.Disk;
-import dev.tidemark.transport.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

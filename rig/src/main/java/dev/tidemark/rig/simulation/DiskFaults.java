@@ -1,0 +1,86 @@
+package dev.tidemark.rig.simulation;
+
+import dev.tidemark.core.config.Role;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Destroys synced data, within the limit of the design: any relays may be empty at once, but a relay on an old disk
+ * must be the only one of its region that has lost its register and not yet recovered.
+ */
+final class DiskFaults {
+    private enum RegisterLoss {
+        EMPTY,
+        OLD
+    }
+
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final Map<String, NodeDisks> backups = new HashMap<>();
+    private final Map<String, RegisterLoss> registerLosses = new HashMap<>();
+
+    DiskFaults(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        random = cluster.getRandom();
+    }
+
+    void backUpDisks(SimulatedNode node) {
+        backups.put(node.getSpec().name(), node.getDisks().copyAfterPowerLoss(random));
+    }
+
+    void cutPower(SimulatedNode node) {
+        node.killProcess(node.getDisks().copyAfterPowerLoss(random));
+    }
+
+    /** Kills the process and empties its disks, if the limit allows it. */
+    void wipeDisks(SimulatedNode node) {
+        if (tryLoseRegister(node, RegisterLoss.EMPTY)) {
+            node.killProcess(node.createEmptyDisks());
+        }
+    }
+
+    /** Kills the process and restores its backup, if the limit allows it. */
+    void restoreBackup(SimulatedNode node) {
+        NodeDisks backup = backups.get(node.getSpec().name());
+        if (backup != null && tryLoseRegister(node, RegisterLoss.OLD)) {
+            node.killProcess(backup.copyAfterPowerLoss(random));
+        }
+    }
+
+    /** Corrupts a file of each log and a commit, and sometimes kills the process or also corrupts its register. */
+    void corruptFiles(SimulatedNode node) {
+        NodeDisks disks = node.getDisks();
+        cluster.getCheckers().durability().recordDiskDamage(node.getSpec());
+        NodeDisks.corruptFile(disks.homeLog, random);
+        NodeDisks.corruptFile(disks.relayLog, random);
+        disks.replicas.corruptCommit(random);
+        if (random.nextBoolean()) {
+            if (tryLoseRegister(node, RegisterLoss.EMPTY)) {
+                NodeDisks.corruptFile(disks.register, random);
+            }
+            node.killProcess(disks);
+        }
+    }
+
+    private boolean tryLoseRegister(SimulatedNode node, RegisterLoss loss) {
+        if (node.getSpec().hasRole(Role.RELAY)) {
+            for (SimulatedNode other : cluster.listNodes(node.getSpec().region())) {
+                String name = other.getSpec().name();
+                if (!other.getProcess().isKilled()
+                        && cluster.getCheckers().restart().isRecovered(name)) {
+                    registerLosses.remove(name);
+                }
+                RegisterLoss otherLoss = other.equals(node) ? null : registerLosses.get(name);
+                if (otherLoss != null && (otherLoss == RegisterLoss.OLD || loss == RegisterLoss.OLD)) {
+                    return false;
+                }
+            }
+            // A corrupt file may not be the register's, so an old register stays old.
+            registerLosses.merge(
+                    node.getSpec().name(), loss, (earlier, _) -> earlier == loss ? loss : RegisterLoss.OLD);
+        }
+        cluster.getCheckers().durability().recordDiskDamage(node.getSpec());
+        return true;
+    }
+}

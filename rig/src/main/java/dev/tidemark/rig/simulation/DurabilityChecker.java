@@ -1,0 +1,73 @@
+package dev.tidemark.rig.simulation;
+
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.index.store.ShardState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * I5: a published point is synced on a majority of the relays, and no replica deletes the commit that leads back to
+ * it. {@link IsolatedPowerLoss} then demands that the region does serve the point after a power loss.
+ */
+final class DurabilityChecker extends Checker {
+    private final Map<String, Long> highestSyncedSeqNos = new HashMap<>();
+    private final Map<String, Long> storedSeqNos = new HashMap<>();
+    private final Set<String> damagedNodes = new HashSet<>();
+
+    DurabilityChecker(Reference reference) {
+        super("I5", reference);
+    }
+
+    /** Notes that {@code node} may have lost synced data. */
+    void recordDiskDamage(NodeSpec node) {
+        damagedNodes.add(node.name());
+    }
+
+    /** Returns whether {@code node} has ever lost synced data. */
+    boolean isDamaged(NodeSpec node) {
+        return damagedNodes.contains(node.name());
+    }
+
+    void checkSyncedTick(NodeSpec relay, Tick tick) {
+        Long storedSeqNo = storedSeqNos.put(relay.name(), tick.seqNo());
+        highestSyncedSeqNos.merge(relay.name(), tick.seqNo(), Math::max);
+        if (storedSeqNo != null && tick.seqNo() < storedSeqNo && !damagedNodes.contains(relay.name())) {
+            reportViolation("relay " + relay.name() + " is at " + tick + " after it has synced seqNo " + storedSeqNo);
+        }
+    }
+
+    void checkPoint(String region, Tick point) {
+        long syncedCount = topology.listVotingRelays(region).stream()
+                .filter(relay -> highestSyncedSeqNos.getOrDefault(relay, 0L) >= point.seqNo())
+                .count();
+        if (syncedCount < 2) {
+            reportViolation("region " + region + " publishes " + point + ", which " + syncedCount + " relays synced");
+        }
+    }
+
+    void checkCommitDeletion(ReplicaId replica, ShardState deleted, List<ShardState> remaining) {
+        long pointSeqNo = getPointSeqNo(replica);
+        if (deleted.isExact()
+                && deleted.getSeqNo() <= pointSeqNo
+                && remaining.stream().noneMatch(state -> state.isExact() && state.getSeqNo() <= pointSeqNo)) {
+            reportViolation(replica + " deletes its last commit at or before the point " + pointSeqNo);
+        }
+    }
+
+    void checkShardDeletion(ReplicaId replica) {
+        ShardId shard = replica.shard();
+        String region = topology.getNode(replica.node()).region();
+        if (history.listActiveShards(region, getPointSeqNo(replica)).contains(shard)) {
+            reportViolation(replica + " is deleted although the point " + getPointSeqNo(replica) + " reads it");
+        }
+    }
+
+    private long getPointSeqNo(ReplicaId replica) {
+        return points.getPoint(topology.getNode(replica.node()).region()).seqNo();
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tidemark.rig.simulation;
+
+import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.channel.uplink.RoutingHomeClient;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.read.ReadResult;
+import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.gateway.read.RegionReadExecutor;
+import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The gateway role of one process: the real read path and route to home, without HTTP. Every read is checked. */
+final class GatewayNode {
+    private static final Duration HOME_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Every document of one index, and the generation that answered. */
+    record IndexScan(long indexId, int generation, List<DocumentRecord.Put> documents) {}
+
+    private final String region;
+    private final Checkers checkers;
+    private final HomeClient home;
+    private final RegionReader reader;
+    private int pendingReadCount;
+
+    GatewayNode(RoleContext context, Checkers checkers) {
+        this.region = context.node().region();
+        this.checkers = checkers;
+        home = new RoutingHomeClient(context);
+        reader = RegionReadExecutor.start(context, home);
+    }
+
+    int getPendingReadCount() {
+        return pendingReadCount;
+    }
+
+    <R> CompletableFuture<R> callHome(Request<R> request) {
+        return home.callLeader(Lane.REQUEST, request, false, HOME_TIMEOUT);
+    }
+
+    CompletableFuture<ReadResult<IndexScan>> readIndex(String indexName, FreshnessDemand demand) {
+        long minimumSeqNo = checkers.points().getPoint(region).seqNo();
+        pendingReadCount++;
+        return reader.read(demand, session -> scanIndex(session, indexName)).whenComplete((result, failure) -> {
+            pendingReadCount--;
+            if (failure == null) {
+                checkers.checkRead(result, demand, minimumSeqNo);
+            } else {
+                checkers.read().checkFailure(region, failure);
+            }
+        });
+    }
+
+    private static CompletableFuture<IndexScan> scanIndex(ReadSession session, String indexName) {
+        IndexMetadata index = session.getCatalog().getIndex(indexName);
+        Generation generation = session.getActiveGeneration(index);
+        return session.scatter(
+                        index.listShards(generation),
+                        shards -> new IndexNode.ScanRequest(shards, session.getWatermark()))
+                .thenApply(responses -> new IndexScan(
+                        index.id(),
+                        generation.number(),
+                        responses.stream()
+                                .flatMap(response -> response.response().documents().stream())
+                                .toList()));
+    }
+}

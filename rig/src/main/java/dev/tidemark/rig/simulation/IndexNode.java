@@ -1,0 +1,132 @@
+package dev.tidemark.rig.simulation;
+
+import dev.tidemark.channel.ChannelClient;
+import dev.tidemark.channel.RelayChannelClient;
+import dev.tidemark.channel.backfill.BackfillClient;
+import dev.tidemark.channel.readpoint.RegionLink;
+import dev.tidemark.channel.readpoint.RelayRegionLink;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.index.ShardViews;
+import dev.tidemark.index.apply.HeldTick;
+import dev.tidemark.index.replica.NodeServices;
+import dev.tidemark.index.replica.ReplicaManager;
+import dev.tidemark.index.runtime.IndexExecutors;
+import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The index role of one process: the real replicas on the in-memory storage, observed by the checkers. */
+final class IndexNode {
+    /** Reads every document of {@code shards} at the tick {@code seqNo}, in place of a search. */
+    record ScanRequest(List<ShardId> shards, long seqNo) implements Request<ScanResponse> {
+        @Override
+        public Class<ScanResponse> getResponseType() {
+            return ScanResponse.class;
+        }
+    }
+
+    /** The documents of all requested shards. */
+    record ScanResponse(List<DocumentRecord.Put> documents) {}
+
+    private final NodeSpec spec;
+    private final MemoryNodeStorage storage;
+    private final Checkers checkers;
+    private final ReplicaManager manager;
+    private final Map<ShardId, ReplicaStatus> statuses = new LinkedHashMap<>();
+
+    IndexNode(RoleContext context, MemoryNodeStorage storage, IndexExecutors executors, Checkers checkers) {
+        this.spec = context.node();
+        this.storage = storage;
+        this.checkers = checkers;
+        ChannelClient channel = RelayChannelClient.start(context);
+        NodeServices services = new NodeServices(
+                context,
+                storage,
+                (afterSeqNo, history, filter, listener) -> channel.subscribe(
+                        afterSeqNo,
+                        history,
+                        filter,
+                        checkers.order().checkStream(spec.name(), afterSeqNo, filter, listener)),
+                new BackfillClient(context)::fetchFromHome,
+                executors,
+                IndexMetrics.registerMeters(context.metrics()));
+        manager = new ReplicaManager(services, storage.listShards(), listener -> new CheckedLink(context, listener));
+        context.endpoint()
+                .onRequest(
+                        ScanRequest.class,
+                        executors.live(),
+                        (_, request) -> CompletableFuture.completedFuture(scanShards(request)));
+    }
+
+    Map<ShardId, ReplicaStatus> getStatuses() {
+        return statuses;
+    }
+
+    boolean holdsTick(ShardId shard, Tick tick) {
+        ReplicaStatus status = statuses.get(shard);
+        return status != null && status.heldTicks().contains(tick);
+    }
+
+    private ScanResponse scanShards(ScanRequest request) {
+        List<DocumentRecord.Put> documents = new ArrayList<>();
+        for (ShardId shard : request.shards()) {
+            documents.addAll(readDocuments(shard, request.seqNo())
+                    .orElseThrow(() -> new ApiException(
+                            ShardViews.TICK_NOT_HELD_STATUS, "tick_not_held", shard + " lacks " + request.seqNo())));
+        }
+        return new ScanResponse(documents);
+    }
+
+    private Optional<List<DocumentRecord.Put>> readDocuments(ShardId shard, long seqNo) {
+        return manager.acquireTick(shard, seqNo).map(acquired -> {
+            try (HeldTick held = acquired.held()) {
+                return ((MemorySnapshot) held.snapshot()).listDocuments();
+            }
+        });
+    }
+
+    private final class CheckedLink implements RegionLink {
+        private final RegionLink delegate;
+
+        CheckedLink(RoleContext context, Consumer<View> listener) {
+            delegate = RelayRegionLink.start(context, view -> {
+                checkers.observePoint(spec.region(), view.point());
+                listener.accept(view);
+            });
+        }
+
+        @Override
+        public void updateReplica(ReplicaStatus status) {
+            ReplicaId replica = new ReplicaId(spec.name(), status.shard());
+            ReplicaStatus previous = statuses.put(status.shard(), status);
+            for (Tick tick : status.heldTicks()) {
+                if (previous == null || !previous.heldTicks().contains(tick)) {
+                    checkers.read().checkHeldTick(replica, tick, readDocuments(status.shard(), tick.seqNo()));
+                    checkers.cutover().recordHeldTick(spec.region(), status.shard(), tick);
+                }
+            }
+            if (status.state() == ReplicaStatus.State.FAILED && !storage.hasInjectedError()) {
+                throw new AssertionError("replica " + replica + " failed without a disk fault; see the log");
+            }
+            delegate.updateReplica(status);
+        }
+
+        @Override
+        public void removeReplica(ShardId shard) {
+            statuses.remove(shard);
+            delegate.removeReplica(shard);
+        }
+    }
+}

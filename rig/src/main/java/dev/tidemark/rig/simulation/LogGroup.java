@@ -1,0 +1,98 @@
+package dev.tidemark.rig.simulation;
+
+import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.rig.simulation.LogNode.Append;
+import dev.tidemark.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contract of the replicated log, in place of Raft: a leader commits while it reaches a majority, a successor
+ * commits any prefix of its predecessor's appends, and a deposed leader learns of it late.
+ */
+final class LogGroup {
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+    private static final int MAX_MISSED_HEARTBEAT_COUNT = 3;
+
+    private final Simulation simulation;
+    private final Consumer<LogEntry> commitListener;
+    private final Map<String, LogNode> members = new TreeMap<>();
+    private @Nullable LogNode leader;
+    private long term;
+    private int missedHeartbeatCount;
+
+    LogGroup(Simulation simulation, Consumer<LogEntry> commitListener) {
+        this.simulation = simulation;
+        this.commitListener = commitListener;
+        simulation.schedule(0, this::sendHeartbeats);
+    }
+
+    /** Adds the process of a log node, in place of its previous one. */
+    void addMember(LogNode member) {
+        members.put(member.getName(), member);
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    Optional<String> findLeader() {
+        return Optional.ofNullable(leader).map(LogNode::getName);
+    }
+
+    /** Ends the term. The next heartbeat that finds a majority starts another. */
+    void deposeLeader() {
+        LogNode deposed = leader;
+        leader = null;
+        if (deposed != null) {
+            List<Append> appends = deposed.listAppends(term);
+            appends.subList(0, simulation.getRandom().nextInt(appends.size() + 1))
+                    .forEach(this::commitAppend);
+            term++;
+            deposed.scheduleStepDown();
+        }
+    }
+
+    /** Commits the appends of {@code member}, if it leads and reaches a majority. */
+    void commitAppends(LogNode member) {
+        if (member.equals(leader) && reachesMajority(member)) {
+            List<Append> appends = member.listAppends(term);
+            appends.forEach(this::commitAppend);
+            member.completeAppends(appends);
+            members.values().stream().filter(member::reachesMember).forEach(LogNode::scheduleCatchUp);
+        }
+    }
+
+    private void commitAppend(Append append) {
+        if (append.payload().length > 0) {
+            commitListener.accept(LogEntry.decodeEntry(append.payload()));
+        }
+    }
+
+    private void sendHeartbeats() {
+        simulation.schedule(HEARTBEAT_INTERVAL.toNanos(), this::sendHeartbeats);
+        if (leader == null) {
+            List<LogNode> candidates =
+                    members.values().stream().filter(this::reachesMajority).toList();
+            if (!candidates.isEmpty()) {
+                leader = Scenario.selectElement(simulation.getRandom(), candidates);
+                leader.startTerm(++term);
+                missedHeartbeatCount = 0;
+            }
+        } else if (reachesMajority(leader)) {
+            missedHeartbeatCount = 0;
+            commitAppends(leader);
+        } else if (++missedHeartbeatCount > MAX_MISSED_HEARTBEAT_COUNT) {
+            deposeLeader();
+        }
+    }
+
+    private boolean reachesMajority(LogNode member) {
+        return 2 * members.values().stream().filter(member::reachesMember).count() > members.size();
+    }
+}

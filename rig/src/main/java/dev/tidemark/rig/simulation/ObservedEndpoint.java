@@ -1,0 +1,59 @@
+package dev.tidemark.rig.simulation;
+
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Message;
+import dev.tidemark.transport.Request;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+
+/** Applies a defect to what one role sends, and shows the result to the checkers. */
+record ObservedEndpoint(Endpoint delegate, Defect defect, Checkers checkers) implements Endpoint {
+    @Override
+    public Address getAddress() {
+        return delegate.getAddress();
+    }
+
+    @Override
+    public void send(Address destination, Lane lane, Message message) {
+        checkers.bulk().checkLane(getAddress(), destination, defect.replaceLane(lane), message);
+        delegate.send(destination, lane, (Message) defect.replaceMessage(message));
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A defect keeps the type of a request.
+    public <R> CompletableFuture<R> call(Address destination, Lane lane, Request<R> request, Duration timeout) {
+        checkers.bulk().checkLane(getAddress(), destination, defect.replaceLane(lane), request);
+        CompletableFuture<R> response =
+                delegate.call(destination, lane, (Request<R>) defect.replaceMessage(request), timeout);
+        checkers.bulk().checkBudget(getAddress(), request, response);
+        return response;
+    }
+
+    @Override
+    public <M extends Message> void onMessage(Class<M> type, Executor executor, BiConsumer<Address, M> handler) {
+        delegate.onMessage(type, executor, handler);
+    }
+
+    @Override
+    public <R, Q extends Request<R>> void onRequest(
+            Class<Q> type, Executor executor, BiFunction<Address, Q, CompletableFuture<R>> handler) {
+        delegate.onRequest(
+                type,
+                executor,
+                (sender, request) -> handler.apply(sender, request).thenApply(response -> {
+                    R sent = request.getResponseType().cast(defect.replaceMessage(response));
+                    checkers.restart().checkResponse(getAddress(), request, sent);
+                    return sent;
+                }));
+    }
+
+    @Override
+    public boolean isResponsive(String node) {
+        return delegate.isResponsive(node);
+    }
+}

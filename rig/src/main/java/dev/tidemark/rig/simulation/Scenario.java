@@ -1,0 +1,73 @@
+package dev.tidemark.rig.simulation;
+
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/**
+ * The cluster and the fault mix that one seed selects. Each seed enables only some kinds of fault, so that rare
+ * combinations of a few kinds are explored in depth.
+ */
+record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds) {
+    private static final List<String> REGIONS = List.of("home", "eu", "ap");
+    private static final int NODES_PER_ROLE = 3;
+
+    static Scenario createFromSeed(long seed) {
+        RandomGenerator random = new SplittableRandom(seed).split();
+        List<NodeSpec> nodes = new ArrayList<>();
+        for (String region : REGIONS.subList(0, random.nextInt(4) == 0 ? 3 : 2)) {
+            addRegion(nodes, region, random.nextInt(3) == 0);
+        }
+        Map<String, String> settings = new TreeMap<>();
+        settings.put("timer_scale", selectElement(random, List.of("1", "2", "2", "2", "3")));
+        settings.put("tick_interval", selectElement(random, List.of("100ms", "250ms")));
+        settings.put("log.first_seq_no", selectElement(random, List.of("1", "2147483500")));
+        settings.put("channel.retention_time", selectElement(random, List.of("500ms", "1s", "3s", "6h")));
+        settings.put("index.commit_interval", selectElement(random, List.of("300ms", "1s", "5s")));
+        settings.put("index.scrub_interval", "2s");
+        settings.put("backfill.chunk_bytes", selectElement(random, List.of("100b", "300b", "512kb")));
+        settings.put("backfill.window_chunks", selectElement(random, List.of("2", "8", "96")));
+        settings.put("backfill.max_rate", selectElement(random, List.of("0", "0", "40kbit")));
+        List<FaultKind> faultKinds = new ArrayList<>();
+        double enabledRatio = random.nextDouble(0.15, 0.8);
+        while (faultKinds.size() < 2) {
+            for (FaultKind kind : FaultKind.values()) {
+                if (random.nextDouble() < enabledRatio) {
+                    faultKinds.add(kind);
+                }
+            }
+        }
+        return new Scenario(new Topology(REGIONS.getFirst(), nodes), new Settings(settings), faultKinds);
+    }
+
+    static <T> T selectElement(RandomGenerator random, List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
+    @Override
+    public String toString() {
+        return topology.nodes().stream().map(NodeSpec::name).toList() + " " + settings.values() + " " + faultKinds;
+    }
+
+    /** With {@code separateRoles}, the index nodes and gateways fail independently of the relays. */
+    private static void addRegion(List<NodeSpec> nodes, String region, boolean separateRoles) {
+        for (int number = 1; number <= NODES_PER_ROLE; number++) {
+            List<Role> roles = new ArrayList<>(
+                    region.equals(REGIONS.getFirst()) ? List.of(Role.LOG, Role.RELAY) : List.of(Role.RELAY));
+            List<Role> readRoles = number == 1 ? List.of(Role.INDEX) : List.of(Role.INDEX, Role.GATEWAY);
+            if (separateRoles) {
+                nodes.add(new NodeSpec(region + "-index-" + number, region, readRoles, "", 0, 0, 0, Map.of()));
+            } else {
+                roles.addAll(readRoles);
+            }
+            nodes.add(new NodeSpec(region + "-" + number, region, roles, "", 0, 0, 0, Map.of()));
+        }
+    }
+}

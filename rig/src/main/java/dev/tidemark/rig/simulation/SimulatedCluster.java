@@ -1,0 +1,133 @@
+package dev.tidemark.rig.simulation;
+
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.transport.simulation.SimulatedNetwork;
+import dev.tidemark.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** The nodes, network, clock and checkers of one run. Not thread-safe. */
+final class SimulatedCluster {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final Scenario scenario;
+    private final Defect defect;
+    private final Simulation simulation;
+    private final SimulatedNetwork network;
+    private final CommittedHistory history;
+    private final Checkers checkers;
+    private final LogGroup logGroup;
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+
+    SimulatedCluster(long seed, Defect defect) {
+        this.defect = defect;
+        scenario = Scenario.createFromSeed(seed);
+        simulation = new Simulation(seed, scenario.settings().get(CoreSettings.TIMER_SCALE));
+        network = new SimulatedNetwork(simulation, scenario.topology());
+        history = new CommittedHistory(scenario.topology());
+        checkers = new Checkers(
+                new Checker.Reference(simulation, scenario.topology(), history, new PublishedPoints()),
+                scenario.settings());
+        logGroup = new LogGroup(simulation, this::commitEntry);
+        scenario.topology().nodes().forEach(spec -> nodes.add(new SimulatedNode(this, spec)));
+    }
+
+    Scenario getScenario() {
+        return scenario;
+    }
+
+    Defect getDefect() {
+        return defect;
+    }
+
+    Simulation getSimulation() {
+        return simulation;
+    }
+
+    RandomGenerator getRandom() {
+        return simulation.getRandom();
+    }
+
+    SimulatedNetwork getNetwork() {
+        return network;
+    }
+
+    CommittedHistory getHistory() {
+        return history;
+    }
+
+    Checkers getCheckers() {
+        return checkers;
+    }
+
+    LogGroup getLogGroup() {
+        return logGroup;
+    }
+
+    List<String> listRegions() {
+        return scenario.topology().listRegions();
+    }
+
+    List<SimulatedNode> listNodes() {
+        return nodes;
+    }
+
+    List<SimulatedNode> listNodes(String region) {
+        return nodes.stream()
+                .filter(node -> node.getSpec().region().equals(region))
+                .toList();
+    }
+
+    /** Returns the gateways of those of {@code nodes} that are running. */
+    static List<GatewayNode> listGateways(List<SimulatedNode> nodes) {
+        return nodes.stream()
+                .filter(node -> node.getProcess().isRunning())
+                .flatMap(node -> node.findGateway().stream())
+                .toList();
+    }
+
+    /** Runs the cluster until a poll finds that {@code condition} holds, and returns false at {@code timeout}. */
+    boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+        long deadlineNanos = simulation.getNanoTime() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (simulation.getNanoTime() >= deadlineNanos) {
+                return false;
+            }
+            simulation.runFor(POLL_INTERVAL);
+        }
+        return true;
+    }
+
+    /** Describes every relay and replica, for a failure message. */
+    String describeState() {
+        StringBuilder text = new StringBuilder("\n  home " + history.getState().tick());
+        for (SimulatedNode node : nodes) {
+            text.append("\n  " + node.getSpec().name() + " point "
+                    + checkers.points().getPoint(node.getSpec().region()).seqNo());
+            node.findLink().ifPresent(link -> text.append(" " + link));
+            node.findIndex()
+                    .ifPresent(index -> index.getStatuses()
+                            .forEach((shard, status) -> text.append("\n    " + shard + " " + status.state()
+                                    + " applied " + status.appliedSeqNo() + " floor " + status.replayFloorSeqNo()
+                                    + " exactFrom " + status.exactFromSeqNo() + " holds "
+                                    + CommittedHistory.describeRecords(status.heldTicks()))));
+        }
+        return text.toString();
+    }
+
+    private void commitEntry(LogEntry entry) {
+        long seqNo = history.getState().seqNo();
+        if (entry.batch().firstSeqNo() != seqNo + 1) {
+            throw new AssertionError(
+                    "the batch at seqNo " + entry.batch().firstSeqNo() + " does not continue seqNo " + seqNo);
+        }
+        history.addEntry(entry, simulation.getNanoTime());
+        if (entry.batch().hasCatalog()) {
+            checkers.cutover().checkCatalog(history.getState().catalog().seqNo());
+        }
+    }
+}

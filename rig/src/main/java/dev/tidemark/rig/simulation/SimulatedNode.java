@@ -1,0 +1,145 @@
+package dev.tidemark.rig.simulation;
+
+import dev.tidemark.channel.readpoint.ReadPointService;
+import dev.tidemark.channel.readpoint.RelayObserver;
+import dev.tidemark.channel.relay.RelayRole;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.index.runtime.IndexExecutors;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: its disks, and the roles of its current process. */
+final class SimulatedNode {
+    private static final int SLOW_DISK_FACTOR = 40;
+
+    private final SimulatedCluster cluster;
+    private final NodeSpec spec;
+    private NodeDisks disks;
+    private boolean slowDisk;
+    private @Nullable RelayRole relay;
+    private @Nullable IndexNode index;
+    private @Nullable GatewayNode gateway;
+
+    SimulatedNode(SimulatedCluster cluster, NodeSpec spec) {
+        this.cluster = cluster;
+        this.spec = spec;
+        disks = createEmptyDisks();
+    }
+
+    NodeSpec getSpec() {
+        return spec;
+    }
+
+    Simulation.ProcessLoop getProcess() {
+        return cluster.getNetwork().getProcess(spec.name());
+    }
+
+    NodeDisks getDisks() {
+        return disks;
+    }
+
+    NodeDisks createEmptyDisks() {
+        return new NodeDisks(new MemoryNodeStorage(spec.name(), cluster.getCheckers()));
+    }
+
+    void setSlowDisk(boolean slowDisk) {
+        this.slowDisk = slowDisk;
+    }
+
+    Optional<LinkStatus> findLink() {
+        return Optional.ofNullable(relay).map(RelayRole::getLinkStatus);
+    }
+
+    Optional<IndexNode> findIndex() {
+        return Optional.ofNullable(index);
+    }
+
+    Optional<GatewayNode> findGateway() {
+        return Optional.ofNullable(gateway);
+    }
+
+    /** Kills the process. The next one starts on {@code remainingDisks}. */
+    void killProcess(NodeDisks remainingDisks) {
+        getProcess().kill();
+        disks = remainingDisks;
+        relay = null;
+        index = null;
+        gateway = null;
+    }
+
+    void startProcess() {
+        for (Role role : spec.roles()) {
+            RoleContext context = createContext(role);
+            Executor diskExecutor = createExecutor(context, 6);
+            switch (role) {
+                case LOG -> cluster.getLogGroup().addMember(new LogNode(context, cluster, disks, diskExecutor));
+                case RELAY -> relay = startRelay(context, diskExecutor);
+                case INDEX -> {
+                    IndexExecutors executors = new IndexExecutors(
+                            createExecutor(context, 15), createExecutor(context, 100), createExecutor(context, 20));
+                    index = new IndexNode(context, disks.replicas, executors, cluster.getCheckers());
+                }
+                case GATEWAY -> gateway = new GatewayNode(context, cluster.getCheckers());
+            }
+        }
+    }
+
+    private RelayRole startRelay(RoleContext context, Executor diskExecutor) {
+        cluster.getCheckers().restart().recordRelayStart(spec);
+        return RelayRole.start(
+                context,
+                disks.relayLog,
+                diskExecutor,
+                (home, link) -> new CheckedObserver(
+                        spec,
+                        ReadPointService.start(context, disks.register, diskExecutor, home, link),
+                        cluster.getCheckers()));
+    }
+
+    private RoleContext createContext(Role role) {
+        RoleContext context = cluster.getNetwork()
+                .startRole(spec.name(), role, cluster.getScenario().settings());
+        return new RoleContext(
+                spec,
+                context.membership(),
+                context.settings(),
+                new ObservedEndpoint(context.endpoint(), cluster.getDefect(), cluster.getCheckers()),
+                context.loop(),
+                context.random(),
+                context.metrics());
+    }
+
+    /** Tasks start after a random delay, so that they run in any order. */
+    private Executor createExecutor(RoleContext context, int maxDelayMs) {
+        return task -> {
+            long delayNanos = context.random().nextLong(maxDelayMs * 1_000_000L);
+            context.loop().schedule(Duration.ofNanos(slowDisk ? SLOW_DISK_FACTOR * delayNanos : delayNanos), task);
+        };
+    }
+
+    private record CheckedObserver(NodeSpec relay, RelayObserver delegate, Checkers checkers) implements RelayObserver {
+        @Override
+        public void onCatalog(Catalog catalog) {
+            delegate.onCatalog(catalog);
+        }
+
+        @Override
+        public void onSyncedTick(Tick tick) {
+            checkers.durability().checkSyncedTick(relay, tick);
+            delegate.onSyncedTick(tick);
+        }
+
+        @Override
+        public long getReplayFloorSeqNo() {
+            return delegate.getReplayFloorSeqNo();
+        }
+    }
+}

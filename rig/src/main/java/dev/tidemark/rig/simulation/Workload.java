@@ -1,0 +1,160 @@
+package dev.tidemark.rig.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.home.api.AbortRebuildRequest;
+import dev.tidemark.home.api.AllowCutoverRequest;
+import dev.tidemark.home.api.BeginRebuildRequest;
+import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.home.api.DeleteIndexRequest;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.transport.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** The clients and the operator. They use random gateways, and ignore every failure. */
+final class Workload {
+    static final String MAIN_INDEX = "listings";
+    static final List<String> INDEX_NAMES = List.of(MAIN_INDEX, "shops");
+
+    private static final int ID_COUNT = 48;
+    private static final int HOT_ID_COUNT = 6;
+    private static final int MAX_WRITE_INTERVAL_MS = 160;
+    private static final int MAX_READ_INTERVAL_MS = 120;
+    private static final int MAX_PENDING_READ_COUNT = 2;
+    private static final List<WriteOperation.Type> WRITE_TYPES = List.of(
+            WriteOperation.Type.INDEX,
+            WriteOperation.Type.INDEX,
+            WriteOperation.Type.UPDATE,
+            WriteOperation.Type.CREATE,
+            WriteOperation.Type.CREATE,
+            WriteOperation.Type.DELETE);
+
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private boolean writing = true;
+    private long acknowledgedSeqNo;
+
+    Workload(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        random = cluster.getRandom();
+    }
+
+    /** Loads the main index, and starts the writes and reads. */
+    void startClients() {
+        sendWrites(ID_COUNT);
+        repeatTask(MAX_WRITE_INTERVAL_MS, () -> sendWrites(writing ? random.nextInt(1, 5) : 0));
+        repeatTask(MAX_READ_INTERVAL_MS, this::sendRead);
+    }
+
+    boolean isWriting() {
+        return writing;
+    }
+
+    void setWriting(boolean writing) {
+        this.writing = writing;
+    }
+
+    String selectIndexName() {
+        return random.nextInt(4) == 0 ? INDEX_NAMES.getLast() : MAIN_INDEX;
+    }
+
+    void createIndex(String name) {
+        callHome(new CreateIndexRequest(name, ("{" + drawSettings() + "}").getBytes(UTF_8)));
+    }
+
+    void deleteIndex(String name) {
+        callHome(new DeleteIndexRequest(name));
+    }
+
+    void beginRebuild(String name, String source, String cutover) {
+        String body = "{" + drawSettings() + ",\"source\":\"" + source + "\",\"cutover\":\"" + cutover + "\"}";
+        callHome(new BeginRebuildRequest(name, body.getBytes(UTF_8)));
+    }
+
+    void abortRebuild(String name) {
+        callHome(new AbortRebuildRequest(name));
+    }
+
+    void allowCutover(String name) {
+        callHome(new AllowCutoverRequest(name, null));
+    }
+
+    private String drawSettings() {
+        return "\"settings\":{\"allow_recreate\":true,\"number_of_shards\":" + random.nextInt(1, 4)
+                + ",\"number_of_replicas\":" + Scenario.selectElement(random, List.of(0, 1, 1, 1, 2)) + "}";
+    }
+
+    private void sendWrites(int count) {
+        List<WriteOperation> operations = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            // Hot ids make a write race with the chunk that holds its document.
+            String id = "d" + random.nextInt(random.nextInt(3) == 0 ? HOT_ID_COUNT : ID_COUNT);
+            String source = "{\"price\":" + random.nextInt(1_000_000) + "}";
+            WriteOperation.Type type = Scenario.selectElement(random, WRITE_TYPES);
+            String body = switch (type) {
+                case INDEX, CREATE -> source;
+                case UPDATE -> "{\"doc\":" + source + "}";
+                case DELETE -> "";
+            };
+            operations.add(new WriteOperation(type, selectIndexName(), id, body.getBytes(UTF_8), null));
+        }
+        if (count > 0) {
+            callHome(new WriteRequest(operations)).thenAccept(response -> {
+                for (int i = 0; i < count; i++) {
+                    checkSaved(operations.get(i), response.results().get(i));
+                }
+            });
+        }
+    }
+
+    private void checkSaved(WriteOperation operation, WriteResult result) {
+        acknowledgedSeqNo = Math.max(acknowledgedSeqNo, result.seqNo());
+        boolean saved = false;
+        for (LogRecord record : cluster.getHistory().listRecords(result.seqNo(), result.seqNo())) {
+            saved = record instanceof DocumentRecord document
+                    && document.id().equals(operation.id())
+                    && document.version() == result.version();
+        }
+        if (!saved && result.error() == null) {
+            cluster.getSimulation()
+                    .reportFailure(new AssertionError("I1: " + result + " for id " + operation.id() + " is not saved"));
+        }
+    }
+
+    private void sendRead() {
+        FreshnessDemand demand = switch (random.nextInt(10)) {
+            case 0 -> new FreshnessDemand(acknowledgedSeqNo, null, Duration.ofMillis(50));
+            case 1 -> new FreshnessDemand(0, Duration.ofMillis(700), Duration.ofMillis(50));
+            default -> FreshnessDemand.NONE;
+        };
+        SimulatedNode node = Scenario.selectElement(random, cluster.listNodes());
+        for (GatewayNode gateway : SimulatedCluster.listGateways(List.of(node))) {
+            if (gateway.getPendingReadCount() < MAX_PENDING_READ_COUNT) {
+                gateway.readIndex(selectIndexName(), demand);
+            }
+        }
+    }
+
+    private <R> CompletableFuture<R> callHome(Request<R> request) {
+        List<GatewayNode> gateways = SimulatedCluster.listGateways(cluster.listNodes());
+        return gateways.isEmpty()
+                ? new CompletableFuture<>()
+                : Scenario.selectElement(random, gateways).callHome(request);
+    }
+
+    private void repeatTask(int maxIntervalMs, Runnable task) {
+        cluster.getSimulation().schedule(random.nextLong(maxIntervalMs * 1_000_000L), () -> {
+            task.run();
+            repeatTask(maxIntervalMs, task);
+        });
+    }
+}

@@ -1,0 +1,32 @@
+package dev.tidemark.rig.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterSimulationTest {
+    private static final int SEED_COUNT = 1_000;
+
+    @Test
+    void keepsInvariantsAndConvergesForFixedSeeds() {
+        List<SeedRun> runs = new ArrayList<>();
+        new SeedRange(1, SEED_COUNT).runSeeds(Runtime.getRuntime().availableProcessors(), false, runs::add);
+
+        assertThat(runs.stream().filter(run -> run.failure() != null).map(SeedRun::describeFailure))
+                .isEmpty();
+        assertThat(runs.stream().mapToLong(SeedRun::exactReadCount).sum()).isGreaterThan(20L * SEED_COUNT);
+    }
+
+    @Test
+    void replaysSeedExactlyOnAnyThreadAndWithTracing() {
+        List<SeedRun> runs = new ArrayList<>();
+        new SeedRange(1, 8).runSeeds(2, false, runs::add);
+
+        assertThat(LongStream.rangeClosed(1, 8).mapToObj(seed -> SeedRun.runSeed(seed, true)))
+                .containsExactlyElementsOf(runs);
+        assertThat(runs).map(SeedRun::fingerprint).doesNotHaveDuplicates();
+    }
+}
