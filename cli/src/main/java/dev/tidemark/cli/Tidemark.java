@@ -35,6 +35,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             VerifyCommand.class,
             SimulateCommand.class,
             BenchCommand.class,
+            AuditCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Tidemark {

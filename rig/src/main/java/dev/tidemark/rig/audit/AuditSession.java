@@ -1,0 +1,148 @@
+package dev.tidemark.rig.audit;
+
+import dev.tidemark.rig.audit.Recorder.Gateway;
+import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestResponse;
+import dev.tidemark.rig.client.RestTarget;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The traffic of one audit, on a new index, from its creation to the final reads. */
+final class AuditSession implements AutoCloseable {
+    private static final int FINAL_READ_CONCURRENCY = 64;
+
+    final Recorder recorder = new Recorder();
+    final IndexAdmin admin;
+
+    private final AuditOptions options;
+    private final String index = "audit-" + UUID.randomUUID().toString().substring(0, 8);
+    private final List<Gateway> gateways = new ArrayList<>();
+    private final Workload workload;
+    private final ReadClient readClient = new ReadClient(recorder, index);
+    private final Traffic traffic;
+    private final ScheduledExecutorService rebuildScheduler = Executors.newSingleThreadScheduledExecutor();
+
+    /** Creates the index, and returns once every gateway serves it. */
+    AuditSession(RestClient client, List<URI> urls, AuditOptions options) throws IOException, InterruptedException {
+        this.options = options;
+        String layout = AuditIndex.createLayout(0, options.allowRecreate, "");
+        RestResponse created = client.openTarget(urls)
+                .executeWithRetries(RestRequest.create("PUT", "/" + index, layout), options.recoveryTimeout);
+        if (!created.describe().contains("resource_already_exists_exception")) {
+            created.requireJson();
+        }
+        recorder.layoutsByGeneration.put(1L, 0);
+        for (URI url : urls) {
+            gateways.add(connectGateway(url, client.openTarget(url)));
+        }
+        workload = new Workload(options.seed);
+        admin = new IndexAdmin(recorder, gateways, index, options.allowRecreate, options.seed + 1);
+        traffic = new Traffic(workload, new WriteClient(recorder, index), readClient, options.seed + 2);
+    }
+
+    private Gateway connectGateway(URI url, RestTarget target) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + options.recoveryTimeout.toNanos();
+        while (true) {
+            RestResponse response = target.executeWithRetries(
+                    RestRequest.create("GET", "/" + index + "/_count"), options.recoveryTimeout);
+            if (response.status() != 404 || System.nanoTime() - deadlineNanos >= 0) {
+                String region = response.requireJson()
+                        .requiredAt("/_replication/region")
+                        .asString();
+                return new Gateway(region, url.toString(), target);
+            }
+            Thread.sleep(100);
+        }
+    }
+
+    String getIndex() {
+        return index;
+    }
+
+    void startTraffic() {
+        traffic.startRequests(gateways, options.writeRate, options.readRate);
+        long intervalNanos = options.rebuildInterval.toNanos();
+        if (intervalNanos > 0) {
+            var _ = rebuildScheduler.scheduleWithFixedDelay(
+                    admin::advanceRebuild, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** Returns null if a gateway of {@code region} answers a read. */
+    @Nullable
+    String findUnansweredRead(String region) {
+        Read.Query query = new Read.Query(Read.Kind.AGGREGATION, Read.NONE, 0, Read.NONE, Read.NONE);
+        boolean answered = gateways.stream()
+                .filter(gateway -> gateway.region().equals(region))
+                .anyMatch(gateway -> readClient.sendRead(gateway, query).isAnswered());
+        return answered ? null : region + " answers no read";
+    }
+
+    /** Waits for the recovery timeout at most, and records a violation of {@code promise} if a problem remains. */
+    boolean requireResolved(Promise promise, String context, Supplier<@Nullable String> problemFinder)
+            throws InterruptedException {
+        Duration timeout = options.recoveryTimeout;
+        String problem = IndexAdmin.waitUntilResolved(timeout, problemFinder);
+        recorder.checkNow(promise, problem == null, timeout.toSeconds() + " s after " + context + ", " + problem);
+        return problem == null;
+    }
+
+    /** Stops the writes, requires every region to converge, and reads every document in each. */
+    void finishTraffic() throws InterruptedException {
+        rebuildScheduler.close();
+        traffic.stopWrites();
+        recorder.checkNow(Promise.CONVERGENCE, workload.getAcknowledgedSeqNo() > 0, "no write was saved");
+        String context = "the last write";
+        if (requireResolved(Promise.CONVERGENCE, context, admin::findUnhealthyGateway)
+                && requireResolved(Promise.CONVERGENCE, context, admin::findUnfinishedRebuild)) {
+            requireResolved(Promise.CONVERGENCE, context, () -> admin.findVerifyProblem(options.recoveryTimeout));
+        }
+        Map<String, List<Gateway>> gatewaysByRegion = gateways.stream().collect(Collectors.groupingBy(Gateway::region));
+        long deadlineNanos = System.nanoTime() + options.recoveryTimeout.toNanos();
+        try (ExecutorService executor = Executors.newFixedThreadPool(
+                FINAL_READ_CONCURRENCY, Thread.ofVirtual().factory())) {
+            for (int i = 0; i < workload.getGroupCount(); i++) {
+                int group = i;
+                gatewaysByRegion
+                        .values()
+                        .forEach(region -> executor.execute(() -> readGroup(region, group, deadlineNanos)));
+            }
+        }
+        traffic.stopReads();
+    }
+
+    private void readGroup(List<Gateway> region, int group, long deadlineNanos) {
+        Read.Query query = new Read.Query(Read.Kind.FINAL_SEARCH, group, 0, workload.getAcknowledgedSeqNo(), Read.NONE);
+        boolean answered = false;
+        for (int attempt = group; !answered && System.nanoTime() - deadlineNanos < 0; attempt++) {
+            answered = readClient
+                    .sendRead(region.get(attempt % region.size()), query)
+                    .isAnswered();
+            if (!answered) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
+            }
+        }
+        recorder.checkNow(Promise.CONVERGENCE, answered, region.getFirst().region() + " did not answer " + query);
+    }
+
+    @Override
+    public void close() {
+        rebuildScheduler.close();
+        traffic.stopWrites();
+        traffic.stopReads();
+    }
+}
