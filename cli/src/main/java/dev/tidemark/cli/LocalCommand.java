@@ -5,7 +5,9 @@ import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterOptions;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.rig.wan.WanCommand;
+import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +40,12 @@ final class LocalCommand {
         cluster.getEndpoints()
                 .regions()
                 .forEach((name, region) -> output.printf("%-8s %4d ms  %s%n", name, region.rttMs(), region.gateways()));
+        SecurityDirectory security = new SecurityDirectory(cluster.getDirectory());
+        if (Files.exists(security.getCaCertificateFile())) {
+            output.printf(
+                    "export TIDEMARK_CA_CERT='%s' TIDEMARK_API_KEY=$(cat '%s')%n",
+                    security.getCaCertificateFile(), security.getApiKeyFile("admin"));
+        }
         output.println("Ready. The endpoints are in " + cluster.getDirectory().resolve("endpoints.json"));
     }
 

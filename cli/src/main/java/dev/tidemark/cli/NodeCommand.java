@@ -4,6 +4,7 @@ import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.home.consensus.RaftReplicatedLog;
+import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +46,8 @@ final class NodeCommand implements Callable<Integer> {
                 .findNode(nodeName)
                 .orElseThrow(() -> new IllegalArgumentException(configFile + " has no node [" + nodeName + "]; it has "
                         + config.topology().nodes().stream().map(NodeSpec::name).toList()));
+        ClusterConfig nodeConfig = new ClusterConfig(
+                config.clusterId(), config.topology(), SecurityDirectory.resolveSettings(configFile, config, spec));
         // Lucene and gRPC log through java.util.logging.
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
@@ -58,7 +61,7 @@ final class NodeCommand implements Callable<Integer> {
             }
         });
         Node node = new Node();
-        node.start(forceRecovery ? enableForcedRecovery(config) : config, spec, dataDirectory.toAbsolutePath());
+        node.start(forceRecovery ? enableForcedRecovery(nodeConfig) : nodeConfig, spec, dataDirectory.toAbsolutePath());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, logger), "shutdown"));
         Thread.currentThread().join();
         return 0;

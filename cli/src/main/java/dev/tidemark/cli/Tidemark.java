@@ -26,6 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         scope = ScopeType.INHERIT,
         usageHelpWidth = 110,
         subcommands = {
+            InitCommand.class,
             NodeCommand.class,
             LocalCommand.class,
             DemoCommand.class,

@@ -1,9 +1,10 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.rig.client.Credentials;
+import dev.tidemark.rig.client.CredentialOptions;
 import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.client.RestTarget;
 import java.net.URI;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How a command reaches a gateway. */
@@ -11,8 +12,11 @@ final class UrlOption {
     @Option(names = "--url", required = true, paramLabel = "URL", description = "A gateway of any region.")
     URI url;
 
+    @Mixin
+    CredentialOptions credentialOptions;
+
     RestClient createClient() {
-        return new RestClient(1, Credentials.NONE);
+        return new RestClient(1, credentialOptions.loadCredentials());
     }
 
     RestTarget openTarget(RestClient client) {

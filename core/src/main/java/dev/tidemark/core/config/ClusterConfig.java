@@ -18,8 +18,11 @@ public record ClusterConfig(String clusterId, Topology topology, Settings settin
      * @param settingValidator throws {@link IllegalArgumentException} for a key and value that it does not accept
      */
     public static ClusterConfig readFile(Path file, BiConsumer<String, String> settingValidator) throws IOException {
-        return ClusterConfigParser.parseConfig(
-                YamlValue.parseDocument(file.toString(), Files.readString(file)), settingValidator);
+        return parseText(file.toString(), Files.readString(file), settingValidator);
+    }
+
+    public static ClusterConfig parseText(String fileName, String text, BiConsumer<String, String> settingValidator) {
+        return ClusterConfigParser.parseConfig(YamlValue.parseDocument(fileName, text), settingValidator);
     }
 
     public String toYaml() {

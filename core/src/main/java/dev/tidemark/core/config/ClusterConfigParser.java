@@ -10,10 +10,10 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /** Parses and validates {@code cluster.yaml}. */
-final class ClusterConfigParser {
-    private static final int DEFAULT_HTTP_PORT = 9200;
-    private static final int DEFAULT_TRANSPORT_PORT = 9300;
-    private static final int DEFAULT_RAFT_PORT = 9400;
+public final class ClusterConfigParser {
+    public static final int DEFAULT_HTTP_PORT = 9200;
+    public static final int DEFAULT_TRANSPORT_PORT = 9300;
+    public static final int DEFAULT_RAFT_PORT = 9400;
 
     private ClusterConfigParser() {}
 
@@ -152,7 +152,7 @@ final class ClusterConfigParser {
         return port;
     }
 
-    private static String parseName(String text) {
+    public static String parseName(String text) {
         if (!text.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
             throw new IllegalArgumentException("expected 1 to 64 letters, digits, '.', '_' or '-', "
                     + "starting with a letter or digit, got [" + text + "]");
@@ -160,7 +160,7 @@ final class ClusterConfigParser {
         return text;
     }
 
-    private static String parseHost(String text) {
+    public static String parseHost(String text) {
         boolean wellFormed = text.matches("[A-Za-z0-9._-]{1,253}|[0-9A-Fa-f]*(:[0-9A-Fa-f.]*){2,7}");
         if (!wellFormed || text.equals("0.0.0.0") || text.equals("::")) {
             throw new IllegalArgumentException(
@@ -169,7 +169,7 @@ final class ClusterConfigParser {
         return text;
     }
 
-    private static Role parseRole(String text) {
+    public static Role parseRole(String text) {
         return Arrays.stream(Role.values())
                 .filter(role -> role.toString().equals(text))
                 .findFirst()

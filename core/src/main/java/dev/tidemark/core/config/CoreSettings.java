@@ -26,5 +26,8 @@ public final class CoreSettings {
     public static final Setting<Integer> MAX_CLAUSE_COUNT = Setting.ofInt("limits.max_clause_count", 1_024, 1);
     public static final Setting<Integer> MAX_NESTING_DEPTH = Setting.ofInt("limits.max_nesting_depth", 50, 1);
 
+    /** Where the certificates and keys are. In the settings of a running node, it is empty only if TLS is off. */
+    public static final Setting<String> SECURITY_DIRECTORY = new Setting<>("security.directory", "", String::strip);
+
     private CoreSettings() {}
 }

@@ -1,8 +1,15 @@
 package dev.tidemark.gateway.http;
 
+import java.util.Locale;
+
 /** The privilege that a route needs. Each level includes the levels before it. */
 public enum Access {
     READ,
     WRITE,
-    ADMIN
+    ADMIN;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
 }

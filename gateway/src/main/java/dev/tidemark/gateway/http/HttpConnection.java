@@ -20,9 +20,11 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean continueExpected;
     private boolean writing;
     private boolean closing;
+    private boolean authenticated;
     private long writeDeadlineNanos;
     private long idleSinceNanos = System.nanoTime();
 
@@ -79,7 +82,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
+        LOG.atLevel(cause instanceof IOException || cause.getCause() instanceof SSLException ? Level.DEBUG : Level.WARN)
                 .setCause(cause)
                 .log("Closing the HTTP connection from {}", context.channel().remoteAddress());
         context.close();
@@ -93,6 +96,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (message instanceof HttpRequest head) {
             HttpExchange opened = new HttpExchange(environment, head);
             receiving = opened;
+            authenticated |= opened.isAuthenticated();
             exchanges.add(opened);
             continueExpected = HttpUtil.is100ContinueExpected(head);
             opened.getResponse().thenRun(() -> context.executor().execute(() -> advanceExchanges(context)));
@@ -138,8 +142,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void writeResponse(ChannelHandlerContext context, HttpExchange exchange) {
         RestResponse response = exchange.getResponse().join();
         // Without a 100 response, the client may or may not send the body, so the next request cannot be found.
-        boolean keepAlive =
-                HttpUtil.isKeepAlive(exchange.getHead()) && !(continueExpected && exchange.equals(receiving));
+        boolean keepAlive = exchange.isAuthenticated()
+                && HttpUtil.isKeepAlive(exchange.getHead())
+                && !(continueExpected && exchange.equals(receiving));
         long now = System.nanoTime();
         metrics.recordResponse(exchange.getAccess(), response.status(), now - exchange.getStartNanos());
         writing = true;
@@ -170,6 +175,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 .addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
         for (Map.Entry<String, String> header : response.headers()) {
             headers.add(header.getKey(), header.getValue());
+        }
+        if (response.status() == HttpResponseStatus.UNAUTHORIZED.code()) {
+            headers.add(
+                    HttpHeaderNames.WWW_AUTHENTICATE, List.of("Basic realm=\"Tidemark\"", "Bearer realm=\"Tidemark\""));
         }
         String opaqueId = head.headers().get("X-Opaque-Id");
         if (opaqueId != null) {
@@ -213,8 +222,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             if (now - computeTransferDeadline(startNanos, exchange.getReceivedBytes()) > 0) {
                 expireRequest(context, exchange);
             }
-        } else if (exchanges.isEmpty() && now - idleSinceNanos > timeouts.idle().toNanos()) {
-            context.close();
+        } else if (exchanges.isEmpty()) {
+            // Until it has sent a whole header with a valid key, a client holds a connection only briefly.
+            long timeoutNanos = timeouts.idle().toNanos();
+            if (now - idleSinceNanos
+                    > (authenticated
+                            ? timeoutNanos
+                            : Math.min(timeoutNanos, timeouts.transfer().toNanos()))) {
+                context.close();
+            }
         }
     }
 

@@ -27,7 +27,12 @@ final class HttpExchange {
             "application/vnd.opensearch+x-ndjson");
 
     /** What the exchanges of one server share. */
-    record Environment(RouteTable routes, RequestBudget budget, long maxRequestBytes, Executor workers) {}
+    record Environment(
+            AccessControl accessControl,
+            RouteTable routes,
+            RequestBudget budget,
+            long maxRequestBytes,
+            Executor workers) {}
 
     /** A request that passed the checks on its header and has not started. */
     private record Admission(
@@ -48,6 +53,7 @@ final class HttpExchange {
     private Access access = Access.READ;
     private long receivedBytes;
     private boolean received;
+    private boolean authenticated;
 
     HttpExchange(Environment environment, HttpRequest head) {
         this.environment = environment;
@@ -62,6 +68,8 @@ final class HttpExchange {
     }
 
     private void admitRequest() {
+        Access role = environment.accessControl().authenticateRequest(head);
+        authenticated = true;
         RequestTarget target = RequestTarget.parse(head.uri());
         format = ResponseFormat.parse(head, target.parameters());
         Route route = environment.routes().findRoute(head.method().name(), target);
@@ -71,6 +79,7 @@ final class HttpExchange {
             return;
         }
         access = route.access();
+        AccessControl.checkRole(role, route);
         RouteTable.checkParameters(route, target);
         long contentLength = HttpUtil.isTransferEncodingChunked(head) ? -1 : HttpUtil.getContentLength(head, 0L);
         BodyBuffer.checkSize(contentLength, environment.maxRequestBytes());
@@ -99,6 +108,10 @@ final class HttpExchange {
 
     long getReceivedBytes() {
         return receivedBytes;
+    }
+
+    boolean isAuthenticated() {
+        return authenticated;
     }
 
     boolean isReceived() {

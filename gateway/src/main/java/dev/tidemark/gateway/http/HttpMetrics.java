@@ -3,7 +3,6 @@ package dev.tidemark.gateway.http;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +30,7 @@ final class HttpMetrics {
 
     private Timer registerTimer(Series series) {
         return Timer.builder("tidemark.http.requests")
-                .tag("access", series.access().name().toLowerCase(Locale.ROOT))
+                .tag("access", series.access().toString())
                 .tag("status", Integer.toString(series.status()))
                 .serviceLevelObjectives(BUCKETS)
                 .register(registry);

@@ -4,6 +4,8 @@ import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.gateway.GatewaySettings;
 import dev.tidemark.transport.netty.Sockets;
+import dev.tidemark.transport.tls.NodeCertificate;
+import dev.tidemark.transport.tls.SecurityDirectory;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
@@ -15,6 +17,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -22,10 +25,13 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Serves routes over HTTP/1.1, with bounded connections, requests and memory. */
 public final class HttpServer implements AutoCloseable {
     private static final int MAX_HEADER_BYTES = 16 * 1024;
+
+    private static final long KEY_RELOAD_INTERVAL_SECONDS = 2;
 
     private final EventLoopGroup ioThreads;
     private final AtomicInteger connectionCount = new AtomicInteger();
@@ -33,10 +39,12 @@ public final class HttpServer implements AutoCloseable {
     private final HttpExchange.Environment environment;
     private final HttpConnection.Timeouts timeouts;
     private final HttpMetrics metrics;
+    private final @Nullable SslContext sslContext;
     private final int port;
 
-    /** Starts listening. {@code workers} parses large bodies; the request budget bounds its queue. */
+    /** Starts listening, with TLS and API keys if {@code settings} has a security directory. {@code workers} parses large bodies; the request budget bounds its queue. */
     public HttpServer(
+            String nodeName,
             InetSocketAddress address,
             List<Route> routes,
             Settings settings,
@@ -46,7 +54,14 @@ public final class HttpServer implements AutoCloseable {
                 (long) (Runtime.getRuntime().maxMemory() * settings.get(GatewaySettings.MEMORY_RATIO)),
                 settings.get(GatewaySettings.MAX_REQUEST_COUNT));
         long maxRequestBytes = Math.min(settings.get(CoreSettings.MAX_REQUEST_BYTES), Integer.MAX_VALUE - 8);
-        environment = new HttpExchange.Environment(new RouteTable(routes), budget, maxRequestBytes, workers);
+        sslContext = NodeCertificate.loadCertificate(settings, nodeName)
+                .map(NodeCertificate::createHttpContext)
+                .orElse(null);
+        AccessControl accessControl = new AccessControl(SecurityDirectory.fromSettings(settings)
+                .map(SecurityDirectory::getApiKeyHashFile)
+                .orElse(null));
+        environment =
+                new HttpExchange.Environment(accessControl, new RouteTable(routes), budget, maxRequestBytes, workers);
         timeouts = new HttpConnection.Timeouts(
                 settings.get(GatewaySettings.IDLE_TIMEOUT), settings.get(GatewaySettings.TRANSFER_TIMEOUT));
         maxConnectionCount = settings.get(GatewaySettings.MAX_CONNECTION_COUNT);
@@ -58,6 +73,13 @@ public final class HttpServer implements AutoCloseable {
         ioThreads = Sockets.createEventLoopGroup(
                 "http-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
         port = bindSocket(address);
+        if (sslContext != null) {
+            ioThreads.scheduleWithFixedDelay(
+                    () -> workers.execute(accessControl::reloadKeys),
+                    KEY_RELOAD_INTERVAL_SECONDS,
+                    KEY_RELOAD_INTERVAL_SECONDS,
+                    TimeUnit.SECONDS);
+        }
     }
 
     private int bindSocket(InetSocketAddress address) {
@@ -88,6 +110,9 @@ public final class HttpServer implements AutoCloseable {
         if (connectionCount.incrementAndGet() > maxConnectionCount) {
             channel.close();
             return;
+        }
+        if (sslContext != null) {
+            channel.pipeline().addLast(new TlsDetector(sslContext));
         }
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEADER_BYTES)

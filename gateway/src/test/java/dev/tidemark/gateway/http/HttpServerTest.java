@@ -55,7 +55,7 @@ class HttpServerTest {
                 Route.of("POST /_read", Access.READ, Set.of(), hold).withBody(),
                 Route.of("POST /_write", Access.WRITE, Set.of(), hold));
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        server = new HttpServer(address, routes, new Settings(settings), ForkJoinPool.commonPool(), metrics);
+        server = new HttpServer("gateway", address, routes, new Settings(settings), ForkJoinPool.commonPool(), metrics);
         connection = new RawConnection(server.getPort());
     }
 

@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.transport.tls.NodeCertificate;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +10,7 @@ import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
@@ -25,10 +27,17 @@ final class RatisConfiguration {
 
     private RatisConfiguration() {}
 
-    /** Creates the options that are objects. TLS for the Raft port belongs here: {@code GrpcConfigKeys.TLS.setConf}. */
-    static Parameters createParameters(GuardedRpcType.Hooks hooks) {
+    /** Creates the options that are objects. With TLS, gRPC checks a server's certificate against its host. */
+    static Parameters createParameters(NodeSpec node, Settings settings, GuardedRpcType.Hooks hooks) {
         Parameters parameters = new Parameters();
         hooks.addTo(parameters);
+        NodeCertificate.loadCertificate(settings, node.name()).ifPresent(identity -> {
+            GrpcConfigKeys.TLS.setConf(
+                    parameters,
+                    new GrpcTlsConfig(identity.privateKey(), identity.certificate(), identity.authorities(), true));
+            GrpcConfigKeys.Server.setServicesCustomizer(
+                    parameters, (builder, _) -> builder.intercept(new SenderVerifier()));
+        });
         return parameters;
     }
 

@@ -106,6 +106,8 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .setProperties(RatisConfiguration.createProperties(
                         context.node(), context.settings(), storage.getRatisDirectory()))
                 .setParameters(RatisConfiguration.createParameters(
+                        context.node(),
+                        context.settings(),
                         new GuardedRpcType.Hooks(guard, this::isSkippedVoter, this)))
                 .build();
         division = server.getDivision(groupId);

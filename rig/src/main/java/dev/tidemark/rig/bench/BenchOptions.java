@@ -1,5 +1,6 @@
 package dev.tidemark.rig.bench;
 
+import dev.tidemark.rig.client.CredentialOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags of {@code bench}. Results of different versions are compared, so names and defaults must not change. */
@@ -30,6 +32,9 @@ public final class BenchOptions {
             paramLabel = "REGION=URL[,URL]",
             description = "A region's gateways; the first region is home.")
     Map<String, String> urlsByRegion = new LinkedHashMap<>();
+
+    @Mixin
+    CredentialOptions credentialOptions = new CredentialOptions();
 
     @Option(names = "--opensearch", description = "The target is plain OpenSearch: no lag and no watermark checks.")
     boolean openSearch;

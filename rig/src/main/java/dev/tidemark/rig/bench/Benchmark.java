@@ -6,6 +6,7 @@ import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestResponse;
 import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.workload.ListingGenerator;
 import dev.tidemark.rig.workload.ListingLoader;
 import dev.tidemark.rig.workload.ParallelTasks;
@@ -47,7 +48,11 @@ public final class Benchmark {
         Stream.of(options.csvFile, options.stateFile).forEach(Benchmark::requireParentDirectory);
         Targets targets = Targets.resolve(options);
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_IO_THREADS);
-        try (RestClient client = new RestClient(threadCount, Credentials.NONE);
+        Credentials credentials = options.credentialOptions.loadCredentials(
+                options.clusterDirectory == null
+                        ? Credentials.NONE
+                        : LocalCluster.loadCredentials(options.clusterDirectory));
+        try (RestClient client = new RestClient(threadCount, credentials);
                 ProcessGroup group = ProcessGroup.join(options)) {
             Assignment assignment = Assignment.negotiate(options, targets, group);
             ListingGenerator listings = new ListingGenerator(options.seed, options.listingCount);

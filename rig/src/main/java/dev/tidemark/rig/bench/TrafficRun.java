@@ -4,7 +4,6 @@ import dev.tidemark.rig.bench.Checks.Check;
 import dev.tidemark.rig.bench.Measurements.Window;
 import dev.tidemark.rig.bench.ProcessGroup.ClockSample;
 import dev.tidemark.rig.bench.RunEvents.Event;
-import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.workload.ParallelTasks;
 import dev.tidemark.rig.workload.SearchGenerator;
@@ -43,7 +42,7 @@ final class TrafficRun {
 
     Outcome run(SearchGenerator queries, List<Event> events) throws IOException, InterruptedException {
         // Probes have an I/O thread of their own, so that parsing other responses does not delay their timestamps.
-        try (RestClient probeClient = new RestClient(1, Credentials.NONE);
+        try (RestClient probeClient = new RestClient(1, context.client().getCredentials());
                 ResponseChecker checker = new ResponseChecker(context.listings(), writeLoad, recorder.checks())) {
             for (String region : context.targets().getRegions()) {
                 addRegionTasks(region, queries, checker, probeClient);

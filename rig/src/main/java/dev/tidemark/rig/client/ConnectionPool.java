@@ -1,5 +1,6 @@
 package dev.tidemark.rig.client;
 
+import dev.tidemark.transport.tls.SecurityDirectory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -21,10 +22,8 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -33,7 +32,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,19 +69,14 @@ final class ConnectionPool {
         this.port = gateway.getPort() >= 0 ? gateway.getPort() : secure ? 443 : 80;
         this.pathPrefix = gateway.getRawPath().replaceAll("/+$", "");
         this.sslContext = secure ? getSslContext(credentials) : null;
-        this.authorization = credentials.apiKey() == null ? null : "Bearer " + credentials.apiKey();
+        boolean confidential = secure || SecurityDirectory.isLoopback(gateway.getHost());
+        this.authorization = credentials.apiKey() == null || !confidential ? null : "Bearer " + credentials.apiKey();
         this.connectionLimit = connectionLimit;
     }
 
     private static SslContext getSslContext(Credentials credentials) {
-        try {
-            SslContext configured = credentials.sslContext();
-            return configured != null
-                    ? configured
-                    : SslContextBuilder.forClient().build();
-        } catch (SSLException e) {
-            throw new UncheckedIOException(e);
-        }
+        SslContext configured = credentials.sslContext();
+        return configured != null ? configured : Credentials.createSslContext(null);
     }
 
     /** Calls exactly one of the two callbacks. */
@@ -172,6 +166,11 @@ final class ConnectionPool {
     }
 
     private static String describeCause(Throwable cause) {
+        if (cause instanceof SSLHandshakeException) {
+            Throwable detail = cause.getCause() != null ? cause.getCause() : cause;
+            return "TLS handshake failed: " + detail.getMessage()
+                    + ". Check that --ca-cert or TIDEMARK_CA_CERT names the cluster's ca.crt.";
+        }
         return cause.getMessage() == null ? cause.toString() : cause.getMessage();
     }
 

@@ -28,6 +28,10 @@ public final class RestClient implements AutoCloseable {
         this.credentials = credentials;
     }
 
+    public Credentials getCredentials() {
+        return credentials;
+    }
+
     public RestTarget openTarget(URI gateway) {
         return openTarget(List.of(gateway));
     }

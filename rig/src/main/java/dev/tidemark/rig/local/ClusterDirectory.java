@@ -6,6 +6,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.rig.wan.WanSpec;
+import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -49,6 +50,14 @@ record ClusterDirectory(Path root) {
 
     Path getConfigFile() {
         return root.resolve("cluster.yaml");
+    }
+
+    SecurityDirectory getSecurityDirectory() {
+        return new SecurityDirectory(root);
+    }
+
+    boolean isSecure() {
+        return Files.exists(getSecurityDirectory().getCaCertificateFile());
     }
 
     Path getEndpointsFile() {
@@ -130,7 +139,7 @@ record ClusterDirectory(Path root) {
         return new Endpoints(topology.homeRegion(), regions, nodes);
     }
 
-    static URI getGatewayUri(NodeSpec node) {
-        return URI.create("http://" + node.host() + ":" + node.httpPort());
+    URI getGatewayUri(NodeSpec node) {
+        return URI.create((isSecure() ? "https://" : "http://") + node.host() + ":" + node.httpPort());
     }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.home.consensus.ConsensusSettings;
 import dev.tidemark.rig.local.ClusterDirectory.State;
+import dev.tidemark.rig.setup.CredentialIssuer;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,6 +48,12 @@ final class ClusterLauncher {
         Optional<State> stored =
                 previous.filter(_ -> Files.exists(directory.root().resolve("data")));
         String clusterId = stored.map(State::clusterId).orElseGet(() -> "local-" + UUID.randomUUID());
+        String securityDirectory = new Settings(spec.settings()).get(CoreSettings.SECURITY_DIRECTORY);
+        if (securityDirectory.equals(".")) {
+            issueCredentials(directory, clusterId, List.of());
+        } else if (!securityDirectory.isEmpty()) {
+            throw new IllegalArgumentException("a local cluster cannot set [security.directory]; use --secure");
+        }
         List<Integer> basePorts =
                 stored.map(state -> List.of(state.wan().controlPort())).orElseGet(ClusterLayout::listBasePorts);
         String failure = "its ports are in use";
@@ -73,7 +80,25 @@ final class ClusterLauncher {
         throw new IllegalStateException("cannot start the cluster in " + directory.root() + ": " + failure);
     }
 
+    /** Creates those of the authority, the API keys and the certificates of {@code nodeNames} that are missing. */
+    private static void issueCredentials(ClusterDirectory directory, String clusterId, List<String> nodeNames) {
+        CredentialIssuer issuer = new CredentialIssuer(directory.getSecurityDirectory(), clusterId, _ -> {});
+        try {
+            issuer.initializeDirectory();
+            for (String name : nodeNames) {
+                if (!issuer.hasCertificate(name)) {
+                    issuer.issueCertificate(name, List.of(ClusterLayout.HOST, "localhost"));
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write the certificates in " + directory.root() + ": " + e, e);
+        }
+    }
+
     static ClusterProcess launchNode(ClusterDirectory directory, String name) {
+        if (directory.isSecure()) {
+            issueCredentials(directory, directory.readState().clusterId(), List.of(name));
+        }
         List<String> arguments = new ArrayList<>(directory.readState().javaOptions());
         arguments.addAll(List.of(NODE_MAIN_CLASS, "node", "--name", name));
         arguments.addAll(List.of("--config", directory.getConfigFile().toString()));

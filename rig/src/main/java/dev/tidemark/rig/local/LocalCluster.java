@@ -6,14 +6,18 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.gateway.http.Access;
+import dev.tidemark.rig.client.Credentials;
+import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestResponse;
+import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.ClusterDirectory.State;
 import dev.tidemark.rig.wan.WanCommand;
 import dev.tidemark.rig.wan.WanCommand.Action;
+import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,7 +35,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(4);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
-    private static final int HEALTH_TIMEOUT_MILLIS = 5_000;
+    private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(5);
 
     private final ClusterDirectory directory;
 
@@ -73,6 +77,16 @@ public final class LocalCluster implements AutoCloseable {
         LocalCluster cluster = new LocalCluster(directory);
         cluster.directory.readState();
         return cluster;
+    }
+
+    /** Returns the authority and the admin key of the cluster in {@code directory}, or none if it runs without TLS. */
+    public static Credentials loadCredentials(Path directory) {
+        SecurityDirectory security = new SecurityDirectory(directory);
+        return new ClusterDirectory(directory).isSecure()
+                ? new Credentials(
+                        Credentials.createSslContext(security.getCaCertificateFile()),
+                        Credentials.readApiKey(security.getApiKeyFile(Access.ADMIN.toString())))
+                : Credentials.NONE;
     }
 
     public Path getDirectory() {
@@ -158,16 +172,23 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every gateway reports green. Throws, with the end of a log, if a process is not running. */
     public void awaitGreen(Duration timeout) {
+        try (RestClient client = new RestClient(1, loadCredentials(getDirectory()))) {
+            awaitGreen(client, timeout);
+        }
+    }
+
+    private void awaitGreen(RestClient client, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         List<ClusterProcess> processes = listProcesses();
         for (NodeSpec node : getTopology().nodes()) {
             if (!node.hasRole(Role.GATEWAY)) {
                 continue;
             }
+            RestTarget gateway = client.openTarget(directory.getGatewayUri(node));
             AtomicReference<String> problem = new AtomicReference<>("");
             boolean green = ClusterProcess.waitUntil(Duration.ofNanos(deadlineNanos - System.nanoTime()), () -> {
                 processes.forEach(ClusterProcess::requireRunning);
-                Optional<String> current = findHealthProblem(node);
+                Optional<String> current = findHealthProblem(gateway);
                 current.ifPresent(problem::set);
                 return current.isEmpty();
             });
@@ -255,20 +276,14 @@ public final class LocalCluster implements AutoCloseable {
         return new ClusterProcess(state.clusterId(), name, state.pids().getOrDefault(name, 0L), getLogFile(name));
     }
 
-    private static Optional<String> findHealthProblem(NodeSpec gateway) {
+    private static Optional<String> findHealthProblem(RestTarget gateway) {
         try {
-            HttpURLConnection connection = (HttpURLConnection) ClusterDirectory.getGatewayUri(gateway)
-                    .resolve("/_cluster/health")
-                    .toURL()
-                    .openConnection(Proxy.NO_PROXY);
-            connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
-            connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
-            try (InputStream input = connection.getInputStream()) {
-                String body = new String(input.readAllBytes(), UTF_8);
-                boolean green =
-                        Json.MAPPER.readTree(body).path("status").asString("").equals("green");
-                return green ? Optional.empty() : Optional.of(body);
-            }
+            RestResponse response = gateway.execute(
+                    RestRequest.create("GET", "/_cluster/health").withTimeout(HEALTH_TIMEOUT));
+            String body = new String(response.body(), UTF_8);
+            boolean green =
+                    Json.MAPPER.readTree(body).path("status").asString("").equals("green");
+            return green ? Optional.empty() : Optional.of(body);
         } catch (IOException e) {
             return Optional.of(e.toString());
         }

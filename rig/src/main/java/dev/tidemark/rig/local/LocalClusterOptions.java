@@ -47,6 +47,9 @@ public final class LocalClusterOptions {
     @Option(names = "--index-nodes", paramLabel = "N", description = "Index nodes in each region (default: 3).")
     int indexNodeCount;
 
+    @Option(names = "--secure", description = "Uses TLS and API keys, which it creates in DIR.")
+    boolean secure;
+
     @Option(names = "--separate-roles", description = "Runs every role in a process of its own.")
     boolean separateRoles;
 
@@ -73,6 +76,9 @@ public final class LocalClusterOptions {
                 .setting(TransportSettings.DROP_RATIO.key(), dropRatio);
         if (replicaCount != null) {
             builder.replicaCount(replicaCount);
+        }
+        if (secure) {
+            builder.enableSecurity();
         }
         settings.forEach(builder::setting);
         return builder;

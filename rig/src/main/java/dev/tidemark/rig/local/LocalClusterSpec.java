@@ -127,6 +127,11 @@ public record LocalClusterSpec(
             return this;
         }
 
+        /** Makes the cluster use TLS and API keys. A directory that has used them once keeps using them. */
+        public Builder enableSecurity() {
+            return setting(CoreSettings.SECURITY_DIRECTORY.key(), ".");
+        }
+
         public Builder setting(String key, String value) {
             settings.put(key, value);
             return this;

@@ -8,6 +8,8 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.TransportSettings;
 import dev.tidemark.transport.netty.NettyTransport.Identity;
+import dev.tidemark.transport.tls.NodeCertificate;
+import dev.tidemark.transport.tls.SecurityDirectory;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -24,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +49,7 @@ final class Connections {
     private final MeterRegistry metrics;
     private final int wanConnectionCount;
     private final int timerScale;
+    private final @Nullable TransportTls tls;
     private final Duration heartbeatTimeout;
     private final Duration wanHeartbeatTimeout;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
@@ -64,6 +68,9 @@ final class Connections {
         this.limits = limits;
         this.listener = listener;
         this.metrics = metrics;
+        tls = NodeCertificate.loadCertificate(settings, identity.node().name())
+                .map(TransportTls::new)
+                .orElse(null);
         wanConnectionCount = settings.get(TransportSettings.WAN_CONNECTION_COUNT);
         timerScale = settings.get(CoreSettings.TIMER_SCALE);
         heartbeatTimeout = settings.get(TransportSettings.HEARTBEAT_TIMEOUT);
@@ -78,7 +85,7 @@ final class Connections {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        Handshake.initializeChannel(channel).thenAccept(text -> answerHandshake(channel, text));
+                        Handshake.initializeChannel(channel, tls).thenAccept(text -> answerHandshake(channel, text));
                     }
                 })
                 .bind(address)
@@ -110,6 +117,7 @@ final class Connections {
                 (remote ? wanHeartbeatTimeout : heartbeatTimeout).multipliedBy(timerScale),
                 lane -> new Dialer(
                         new Handshake(identity.clusterId(), identity.node().name(), node.name(), lane),
+                        tls,
                         (lane == Lane.CONTROL ? threads.control() : threads.data()).next(),
                         () -> resolveAddress(node.name()),
                         () -> createConnection(node.name(), lane)));
@@ -124,6 +132,8 @@ final class Connections {
         return membership
                 .getTopology()
                 .findNode(name)
+                // A node that joins at run time cannot draw unencrypted traffic off the machine.
+                .filter(node -> tls != null || SecurityDirectory.isLoopback(node.host()))
                 .map(node ->
                         new InetSocketAddress(node.host(), node.proxyPorts().getOrDefault(localRegion, node.port())));
     }
@@ -148,7 +158,8 @@ final class Connections {
         try {
             handshake = Handshake.parseAndVerify(
                     text, identity.clusterId(), identity.node().name());
-        } catch (IllegalArgumentException e) {
+            TransportTls.verifyPeerName(channel, handshake.sourceNode());
+        } catch (IllegalArgumentException | SSLPeerUnverifiedException e) {
             LOGGER.debug("Refused a connection from {}: {}", channel.remoteAddress(), e.getMessage());
             Handshake.writeText(channel, String.valueOf(e.getMessage())).addListener(ChannelFutureListener.CLOSE);
             return;

@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
@@ -12,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,7 @@ final class Dialer {
     private static final long MAX_BACKOFF_MILLIS = 1_000;
 
     private final Handshake handshake;
+    private final @Nullable TransportTls tls;
     private final EventLoop loop;
     private final Supplier<Optional<InetSocketAddress>> addressResolver;
     private final Supplier<Connection> connectionFactory;
@@ -43,10 +47,12 @@ final class Dialer {
     /** {@code addressResolver} may block. It returns empty for a node that has left the cluster. */
     Dialer(
             Handshake handshake,
+            @Nullable TransportTls tls,
             EventLoop loop,
             Supplier<Optional<InetSocketAddress>> addressResolver,
             Supplier<Connection> connectionFactory) {
         this.handshake = handshake;
+        this.tls = tls;
         this.loop = loop;
         this.addressResolver = addressResolver;
         this.connectionFactory = connectionFactory;
@@ -113,8 +119,18 @@ final class Dialer {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        Handshake.initializeChannel(channel)
-                                .thenAccept(refusal -> completeHandshake(attempt, channel, refusal, startNanos));
+                        Handshake.initializeChannel(channel, tls).whenComplete((refusal, failure) -> {
+                            if (failure == null) {
+                                completeHandshake(attempt, channel, refusal, startNanos);
+                            } else if ((failure instanceof DecoderException ? failure.getCause() : failure)
+                                    instanceof SSLException cause) {
+                                abortHandshake(
+                                        channel,
+                                        cause instanceof NotSslRecordException
+                                                ? "it does not use TLS"
+                                                : "TLS: " + cause.getMessage());
+                            }
+                        });
                     }
                 })
                 .connect(address);
@@ -131,11 +147,14 @@ final class Dialer {
 
     private void completeHandshake(Connection attempt, Channel channel, String refusal, long startNanos) {
         if (!refusal.isEmpty()) {
-            if (!refusal.equals(lastRefusal)) {
-                LOGGER.warn("The process at {} refused a connection: {}", channel.remoteAddress(), refusal);
-            }
-            lastRefusal = refusal;
-            channel.close();
+            abortHandshake(channel, refusal);
+            return;
+        }
+        try {
+            // Only the handshake's text has been written so far: the queued frames wait for attachChannel.
+            TransportTls.verifyPeerName(channel, handshake.destinationNode());
+        } catch (SSLException e) {
+            abortHandshake(channel, String.valueOf(e.getMessage()));
             return;
         }
         lastRefusal = "";
@@ -150,6 +169,18 @@ final class Dialer {
         }
         heartbeats = handler;
         outcomePending = false;
+    }
+
+    private void abortHandshake(Channel channel, String reason) {
+        if (!reason.equals(lastRefusal)) {
+            LOGGER.warn(
+                    "Cannot connect to node [{}] at {}: {}",
+                    handshake.destinationNode(),
+                    channel.remoteAddress(),
+                    reason);
+        }
+        lastRefusal = reason;
+        channel.close();
     }
 
     private void endAttempt(Connection attempt) {

@@ -10,10 +10,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first frame of a connection, as one line of text. The accepting node answers with an empty frame, or with the
@@ -41,11 +44,13 @@ record Handshake(String clusterId, String sourceNode, String destinationNode, La
      * Sets up a new channel of either side. The future has the text of the peer's handshake frame, and completes on
      * the channel's thread before any later frame is decoded.
      */
-    static CompletableFuture<String> initializeChannel(Channel channel) {
+    static CompletableFuture<String> initializeChannel(Channel channel, @Nullable TransportTls tls) {
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 512 << 10));
         Receiver receiver = new Receiver();
-        // Every connection's pipeline is built here. A TLS handler goes first.
+        if (tls != null) {
+            tls.addHandler(channel);
+        }
         channel.pipeline().addLast(new FrameDecoder(), receiver);
         return receiver.text;
     }
@@ -65,14 +70,35 @@ record Handshake(String clusterId, String sourceNode, String destinationNode, La
     private static final class Receiver extends SimpleChannelInboundHandler<Frame> {
         private final CompletableFuture<String> text = new CompletableFuture<>();
 
+        private @Nullable Future<?> timer;
+
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
+            restartTimer(context);
+        }
+
+        /** The TLS handshake takes a round trip of its own, so the timeout starts again after it. */
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent completion) {
+                if (completion.isSuccess()) {
+                    restartTimer(context);
+                } else {
+                    text.completeExceptionally(completion.cause());
+                }
+            }
+        }
+
+        private void restartTimer(ChannelHandlerContext context) {
+            if (timer != null) {
+                timer.cancel(false);
+            }
             Runnable expiry = () -> {
-                if (!text.isDone()) {
+                if (!text.isDone() || text.isCompletedExceptionally()) {
                     context.close();
                 }
             };
-            context.executor().schedule(expiry, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            timer = context.executor().schedule(expiry, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
         }
 
         @Override

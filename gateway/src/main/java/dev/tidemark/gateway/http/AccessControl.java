@@ -1,0 +1,118 @@
+package dev.tidemark.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.transport.tls.SecurityDirectory;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides from its header alone what a request may do. Thread-safe. */
+final class AccessControl {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AccessControl.class);
+    private static final String ERROR_TYPE = "security_exception";
+    private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
+    private static final AsciiString FETCH_DESTINATION = AsciiString.cached("sec-fetch-dest");
+
+    private final @Nullable Path keyFile;
+    private volatile @Nullable ApiKeys keys;
+    private String lastReloadError = "";
+
+    /** Without {@code keyFile} every request that names a loopback host is allowed. */
+    AccessControl(@Nullable Path keyFile) {
+        this.keyFile = keyFile;
+        keys = keyFile == null ? null : ApiKeys.readFile(keyFile);
+    }
+
+    /** Keeps the current keys if the file is unreadable or malformed. */
+    synchronized void reloadKeys() {
+        try {
+            keys = keyFile == null ? null : ApiKeys.readFile(keyFile);
+            lastReloadError = "";
+        } catch (IllegalArgumentException | UncheckedIOException e) {
+            String error = String.valueOf(e.getMessage());
+            if (!error.equals(lastReloadError)) {
+                LOGGER.error("Keeping the previous API keys: {}", error);
+            }
+            lastReloadError = error;
+        }
+    }
+
+    /** Returns the role of the request, or throws the API's 401 or 403. */
+    Access authenticateRequest(HttpRequest request) {
+        HttpHeaders headers = request.headers();
+        String host = headers.get(HttpHeaderNames.HOST, "localhost");
+        if (isCrossOrigin(request, host)) {
+            throw new ApiException(403, ERROR_TYPE, "requests from the pages of another origin are not allowed");
+        }
+        ApiKeys currentKeys = keys;
+        if (currentKeys == null) {
+            // A web page can make its own name resolve to a loopback address, and is then of the same origin.
+            if (!SecurityDirectory.isLoopback(removePort(host))) {
+                throw new ApiException(
+                        403, ERROR_TYPE, "without TLS, the Host header must be localhost or a loopback address");
+            }
+            return Access.ADMIN;
+        }
+        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+        ApiKeys.Entry entry = authorization == null ? null : currentKeys.findEntry(extractKey(authorization));
+        if (entry == null) {
+            throw new ApiException(
+                    401,
+                    ERROR_TYPE,
+                    (authorization == null ? "missing" : "unknown")
+                            + " API key; send one as a Bearer token or as the password of Basic authentication");
+        }
+        return entry.role();
+    }
+
+    static void checkRole(Access role, Route route) {
+        if (role.compareTo(route.access()) < 0) {
+            throw new ApiException(
+                    403, ERROR_TYPE, "the API key has role [" + role + "]; the request needs [" + route.access() + "]");
+        }
+    }
+
+    /** Browsers attach cached Basic credentials to the requests of any page, so this check applies with keys too. */
+    private static boolean isCrossOrigin(HttpRequest request, String host) {
+        String site = request.headers().get(FETCH_SITE);
+        if (site != null) {
+            boolean followsLink = request.method().equals(HttpMethod.GET)
+                    && "document".equals(request.headers().get(FETCH_DESTINATION));
+            return !(site.equals("same-origin") || site.equals("none") || followsLink);
+        }
+        String origin = request.headers().get(HttpHeaderNames.ORIGIN);
+        return origin != null && !origin.endsWith("://" + host);
+    }
+
+    private static String removePort(String host) {
+        int colonIndex = host.lastIndexOf(':');
+        return colonIndex > host.lastIndexOf(']') ? host.substring(0, colonIndex) : host;
+    }
+
+    /** Returns an empty string for a malformed header. The user name of Basic authentication is ignored. */
+    private static String extractKey(String authorization) {
+        if (authorization.regionMatches(true, 0, "Bearer ", 0, 7)) {
+            return authorization.substring(7).strip();
+        }
+        if (!authorization.regionMatches(true, 0, "Basic ", 0, 6)) {
+            return "";
+        }
+        try {
+            String pair = new String(
+                    Base64.getDecoder().decode(authorization.substring(6).strip()), UTF_8);
+            return pair.substring(pair.indexOf(':') + 1);
+        } catch (IllegalArgumentException malformed) {
+            return "";
+        }
+    }
+}
