@@ -3,8 +3,11 @@
   <appender name="STDERR" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <!-- Messages can quote client input, so control characters are replaced and one event stays one line. -->
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}: %replace(%msg){'\p{Cntrl}',' '}%n</pattern>
+      <!--
+        Messages and exceptions can quote client input. Control characters and line separators become spaces, and
+        every line of a stack trace is indented, so only the start of an event can have a timestamp in column 1.
+      -->
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}: %replace(%msg){'[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]',' '}%n%replace(%replace(%ex){'[\p{Cc}\p{Cf}\p{Zl}\p{Zp}&amp;&amp;[^\n]]',' '}){'(?m)^','    '}%nopex</pattern>
     </encoder>
   </appender>
   <logger name="dev.tidemark" level="${tidemark.log.level:-INFO}"/>

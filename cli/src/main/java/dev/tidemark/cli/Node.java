@@ -8,6 +8,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.gateway.GatewayRole;
+import dev.tidemark.gateway.monitoring.MetricsService;
 import dev.tidemark.home.HomeRole;
 import dev.tidemark.index.IndexRole;
 import dev.tidemark.transport.RoleContext;
@@ -16,6 +17,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.logging.LogbackMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
@@ -40,7 +43,9 @@ final class Node implements AutoCloseable {
     /** Starts the node's roles, each in its own subdirectory, and returns without waiting for other nodes. */
     void start(ClusterConfig config, NodeSpec spec, Path dataDirectory) throws IOException {
         resources.push(DataDirectory.open(dataDirectory, new DataDirectory.Owner(config.clusterId(), spec.name())));
-        MeterRegistry metrics = createMeterRegistry();
+        MeterRegistry metrics = createMeterRegistry(dataDirectory);
+        MetricsService metricsService = new MetricsService();
+        resources.push(metricsService);
         Membership membership = new Membership(config.topology());
         NettyTransport transport = NettyTransport.start(
                 new NettyTransport.Identity(config.clusterId(), spec), membership, config.settings(), metrics);
@@ -53,6 +58,7 @@ final class Node implements AutoCloseable {
             SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
             RoleContext context = new RoleContext(
                     spec, membership, config.settings(), transport.getEndpoint(role), loop, random, metrics);
+            metricsService.registerHandler(context);
             resources.push(startRole(role, context, dataDirectory.resolve(role.toString())));
         }
         LOGGER.info("Node [{}] of region [{}] started with roles {}", spec.name(), spec.region(), spec.roles());
@@ -78,7 +84,7 @@ final class Node implements AutoCloseable {
         };
     }
 
-    private MeterRegistry createMeterRegistry() {
+    private MeterRegistry createMeterRegistry(Path dataDirectory) {
         MeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         JvmGcMetrics gcMetrics = new JvmGcMetrics();
         resources.push(gcMetrics);
@@ -88,6 +94,10 @@ final class Node implements AutoCloseable {
         new ProcessorMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
+        new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
+        LogbackMetrics logMetrics = new LogbackMetrics();
+        resources.push(logMetrics);
+        logMetrics.bindTo(registry);
         return registry;
     }
 }

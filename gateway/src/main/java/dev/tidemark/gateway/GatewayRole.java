@@ -12,6 +12,7 @@ import dev.tidemark.gateway.admin.RebuildRoutes;
 import dev.tidemark.gateway.admin.SettingsRoutes;
 import dev.tidemark.gateway.http.HttpServer;
 import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.monitoring.MonitoringRoutes;
 import dev.tidemark.gateway.read.RegionReadExecutor;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.gateway.region.ReadProtocol;
@@ -47,7 +48,8 @@ public final class GatewayRole implements AutoCloseable {
         List<Route> routes = new ArrayList<>();
         routes.addAll(new ReadRoutes(new ReadOperations(context, reader), protocol).listRoutes());
         routes.addAll(new WriteRoutes(context, home, waiter, workers).listRoutes());
-        routes.addAll(new ClusterRoutes(context, home, reader, workers).listRoutes());
+        routes.addAll(new ClusterRoutes(context, home, reader).listRoutes());
+        routes.addAll(new MonitoringRoutes(context, workers).listRoutes());
         routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol).listRoutes());
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());

@@ -13,6 +13,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
@@ -46,6 +47,7 @@ public final class ReadPointService implements RelayObserver {
     private final RoleContext context;
     private final EventLoop loop;
     private final String region;
+    private final RegionStateLogger stateLogger;
     private final HomeClient home;
     private final Supplier<LinkStatus> linkStatus;
     private final FreshnessTracker freshness;
@@ -65,6 +67,7 @@ public final class ReadPointService implements RelayObserver {
         this.context = context;
         this.loop = context.loop();
         this.region = context.node().region();
+        stateLogger = new RegionStateLogger(context.settings().get(CoreSettings.STALE_AFTER));
         this.home = home;
         this.linkStatus = linkStatus;
         freshness = new FreshnessTracker(loop);
@@ -230,7 +233,9 @@ public final class ReadPointService implements RelayObserver {
         replicas.discardExpiredEntries();
         readiness.probeNodes();
         if (register.isRecovered()) {
-            home.callLeader(Lane.CONTROL, new RegionReport(getRegionStatus()), false, HOME_TIMEOUT);
+            RegionStatus status = getRegionStatus();
+            stateLogger.logChanges(status);
+            home.callLeader(Lane.CONTROL, new RegionReport(status), false, HOME_TIMEOUT);
         }
     }
 

@@ -14,14 +14,11 @@ import dev.tidemark.home.api.ReplicationStatus.RegionReplication;
 import dev.tidemark.home.api.ReplicationStatus.State;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.apache.lucene.util.Version;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -37,24 +34,17 @@ public final class ClusterRoutes {
     private final RoleContext context;
     private final HomeClient home;
     private final RegionReader reader;
-    private final Executor workers;
 
-    public ClusterRoutes(RoleContext context, HomeClient home, RegionReader reader, Executor workers) {
+    public ClusterRoutes(RoleContext context, HomeClient home, RegionReader reader) {
         this.context = context;
         this.home = home;
         this.reader = reader;
-        this.workers = workers;
     }
 
     public List<Route> listRoutes() {
         return List.of(
                 Route.of("GET|HEAD /", Access.READ, Set.of(), _ -> CompletableFuture.completedFuture(describeNode())),
-                Route.of("GET /_replication", Access.READ, Set.of(), _ -> getReplication()),
-                Route.of(
-                        "GET /metrics",
-                        Access.READ,
-                        Set.of(),
-                        _ -> CompletableFuture.supplyAsync(this::scrapeMetrics, workers)));
+                Route.of("GET /_replication", Access.READ, Set.of(), _ -> getReplication()));
     }
 
     private RestResponse describeNode() {
@@ -75,12 +65,6 @@ public final class ClusterRoutes {
                 .put("minimum_wire_compatibility_version", "2.19.0")
                 .put("minimum_index_compatibility_version", "2.0.0");
         return RestResponse.ofJson(200, body.put("tagline", "Tidemark: one search index, current in every region"));
-    }
-
-    private RestResponse scrapeMetrics() {
-        String text = context.metrics() instanceof PrometheusMeterRegistry registry ? registry.scrape() : "";
-        return new RestResponse(
-                200, "text/plain; version=0.0.4; charset=utf-8", text.getBytes(StandardCharsets.UTF_8), List.of());
     }
 
     private CompletableFuture<RestResponse> getReplication() {

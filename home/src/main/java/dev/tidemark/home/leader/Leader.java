@@ -3,6 +3,7 @@ package dev.tidemark.home.leader;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.home.api.RebuildStatus;
 import dev.tidemark.home.api.ReplicationStatus;
 import dev.tidemark.home.flow.CommitTimeline;
@@ -87,6 +88,24 @@ final class Leader {
         if (next.seqNo() != catalog.seqNo()) {
             catalogService.changeCatalog(_ -> next);
         }
+    }
+
+    /** For monitoring only: the catalog may not be committed yet. Omits a region whose first report may be in flight. */
+    ClusterReporter.Snapshot createSnapshot() {
+        Catalog catalog = proposer.getCatalog();
+        ClusterReporter.Snapshot snapshot = ClusterReporter.Snapshot.createEmpty();
+        for (String region : catalog.topology().listRegions()) {
+            if (regions.findNewestStatus(region).isPresent() || !regions.isReachable(region)) {
+                snapshot.regions().put(region, regions.describeRegion(region, catalog));
+            }
+        }
+        for (IndexMetadata index : catalog.indexes()) {
+            snapshot.indexIds().put(index.name(), index.id());
+            if (index.rebuild() != null) {
+                snapshot.rebuilds().put(index.name(), rebuilds.describeRebuild(catalog, index));
+            }
+        }
+        return snapshot;
     }
 
     CompletableFuture<RebuildStatus> describeRebuild(String indexName) {

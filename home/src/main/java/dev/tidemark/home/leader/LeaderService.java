@@ -25,6 +25,7 @@ import dev.tidemark.transport.Acknowledgement;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the leader's requests to the current term, and declines them between terms. Thread-safe. */
 public final class LeaderService {
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+
     private final RoleContext context;
     private final EventLoop loop;
     private final DocumentReader store;
@@ -79,6 +82,12 @@ public final class LeaderService {
         registerChange(
                 UpdateSettingsRequest.class,
                 (editor, request) -> editor.updateSettings(request.values(), request.removedKeys()));
+        ClusterReporter reporter = new ClusterReporter(context.metrics());
+        loop.schedulePeriodically(REPORT_INTERVAL, () -> {
+            Leader current = leader;
+            reporter.publishSnapshot(
+                    current == null ? ClusterReporter.Snapshot.createEmpty() : current.createSnapshot());
+        });
         registerGauge("tidemark.home.leader", _ -> 1);
         registerGauge(
                 "tidemark.home.write.rate.limit",

@@ -6,6 +6,9 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,9 +50,13 @@ final class Inbox {
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
     private final Map<Lane, AtomicLong> waitingBytesByLane = new ConcurrentHashMap<>();
 
-    Inbox(String node, Role role, long maxWaitingBytes) {
+    Inbox(String node, Role role, long maxWaitingBytes, MeterRegistry metrics) {
         this.description = "role [" + role + "] of node [" + node + "]";
         this.maxWaitingBytes = maxWaitingBytes;
+        for (Lane lane : Lane.values()) {
+            Tags tags = Tags.of("role", role.toString(), "lane", lane.name().toLowerCase(Locale.ROOT));
+            metrics.gauge("tidemark.transport.inbound.queue.bytes", tags, getWaitingBytes(lane));
+        }
     }
 
     <M> void registerMessageHandler(Class<M> type, Executor executor, BiConsumer<Address, M> handler) {
@@ -107,13 +114,17 @@ final class Inbox {
         }
     }
 
+    private AtomicLong getWaitingBytes(Lane lane) {
+        return waitingBytesByLane.computeIfAbsent(lane, _ -> new AtomicLong());
+    }
+
     private void rejectUnhandled(String type, Responder responder) {
         responder.reject(description + " has no handler for " + type);
     }
 
     private void submit(
             Handler handler, Lane lane, int bodyBytes, Responder responder, Address sender, Object payload) {
-        AtomicLong waitingBytes = waitingBytesByLane.computeIfAbsent(lane, _ -> new AtomicLong());
+        AtomicLong waitingBytes = getWaitingBytes(lane);
         Delivery delivery = new Delivery(
                 waitingBytes,
                 (long) bodyBytes + MESSAGE_OVERHEAD_BYTES,

@@ -55,6 +55,7 @@ public final class NettyTransport implements AutoCloseable {
     private final PendingCalls pendingCalls;
     private final ChannelFaults channelFaults;
     private final Counter droppedMessages;
+    private final MeterRegistry metrics;
     private final Map<Role, Inbox> inboxes = new ConcurrentHashMap<>();
 
     private NettyTransport(Identity identity, Membership membership, Settings settings, MeterRegistry metrics) {
@@ -67,6 +68,7 @@ public final class NettyTransport implements AutoCloseable {
                 Sockets.createEventLoopGroup("transport", dataThreadCount));
         pendingCalls = new PendingCalls(threads.data(), settings.get(CoreSettings.TIMER_SCALE));
         channelFaults = new ChannelFaults(settings, threads.data());
+        this.metrics = metrics;
         droppedMessages = metrics.counter("tidemark.transport.dropped.messages");
         metrics.gauge("tidemark.transport.pending.calls", pendingCalls, PendingCalls::getCallCount);
         Connection.Limits limits =
@@ -102,7 +104,7 @@ public final class NettyTransport implements AutoCloseable {
     }
 
     private Inbox getInbox(Role role) {
-        return inboxes.computeIfAbsent(role, _ -> new Inbox(localNode, role, maxInboundBytes));
+        return inboxes.computeIfAbsent(role, _ -> new Inbox(localNode, role, maxInboundBytes, metrics));
     }
 
     /** Throws the API's 413 if the encoded value does not fit in a frame. */

@@ -1,0 +1,82 @@
+package dev.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.rig.local.LocalClusterSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs copies of the client examples with their documented commands, against two regions that are 250 ms apart. */
+class ClientExamplesIT {
+    private static final Path EXAMPLES_DIRECTORY = Path.of("..", "examples");
+    private static final Duration ROUND_TRIP = Duration.ofMillis(250);
+    private static TestCluster cluster;
+    private static String homeUrl;
+    private static String distantUrl;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.start(
+                "client-examples", LocalClusterSpec.builder().regionCount(2).roundTrips(ROUND_TRIP, ROUND_TRIP));
+        homeUrl = getGatewayUrl(TestCluster.HOME);
+        distantUrl = getGatewayUrl("us-west");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void javaExampleReadsItsOwnWriteInADistantRegion() throws Exception {
+        String maven = Programs.locateOrSkip("mvn");
+        copyExample("java", "pom.xml", "src/main/java/ReadYourWrite.java");
+
+        assertThat(runCommand(maven, "-B", "-q", "compile", "exec:java", "-Dexec.args=" + homeUrl + " " + distantUrl))
+                .contains("Found Listing[title=Oak table, price=70]");
+    }
+
+    @Test
+    void nodeExampleReadsItsOwnWritesInADistantRegion() throws Exception {
+        String node = Programs.locateOrSkip("node");
+        String npm = Programs.locateOrSkip("npm");
+        copyExample("node", "package.json", "package-lock.json", "read-your-write.js");
+        runCommand(npm, "ci", "--ignore-scripts", "--no-audit", "--no-fund");
+
+        assertThat(runCommand(node, "read-your-write.js", homeUrl, distantUrl))
+                .contains("Saved 1000 chairs, and counted 1000")
+                .contains("Found {\"title\":\"Oak table\",\"price\":70} in us-west");
+        assertThat(runCommand(node, "read-your-write.js", distantUrl, homeUrl))
+                .as("a second run, which writes through the distant region")
+                .contains("Saved 1000 chairs, and counted 1000", "in us-east");
+    }
+
+    private void copyExample(String example, String... files) throws IOException {
+        for (String file : files) {
+            Files.createDirectories(directory.resolve(file).getParent());
+            Files.copy(EXAMPLES_DIRECTORY.resolve(example).resolve(file), directory.resolve(file));
+        }
+    }
+
+    private String runCommand(String... command) throws IOException, InterruptedException {
+        return Programs.runCommand(new ProcessBuilder(command).directory(directory.toFile()));
+    }
+
+    private static String getGatewayUrl(String region) {
+        return cluster.getProcesses()
+                .getEndpoints()
+                .getRegion(region)
+                .gateways()
+                .getFirst()
+                .toString();
+    }
+}

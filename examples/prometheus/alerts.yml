@@ -1,0 +1,70 @@
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkNodeDown
+        expr: up{job="tidemark"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.instance }} cannot be scraped."
+      - alert: TidemarkNoLeader
+        expr: max(tidemark_home_leader) == 0 or absent(tidemark_home_leader)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No log node leads, so every write fails. See docs/log-nodes.md."
+      - alert: TidemarkRegionLagging
+        expr: min by (region) (tidemark_region_lag_seconds) > 3
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Region {{ $labels.region }} is more than 3 s behind."
+      - alert: TidemarkRegionStale
+        expr: min by (region) (tidemark_region_lag_seconds) > 60
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Region {{ $labels.region }} labels its results stale. See docs/outages.md."
+      - alert: TidemarkRegionUnreachable
+        expr: max by (peer_region) (tidemark_replication_state{state="unreachable"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The leader receives no report from region {{ $labels.peer_region }}."
+      - alert: TidemarkHistoryMismatch
+        expr: max by (region) (tidemark_relay_history_mismatch) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The history of home conflicts with that of region {{ $labels.region }}, which serves its old state."
+      - alert: TidemarkRebuildFailed
+        expr: max by (index) (tidemark_rebuild_state{state="failed"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The rebuild of index {{ $labels.index }} has failed. GET /{{ $labels.index }}/_rebuild names the cause."
+      - alert: TidemarkRebuildStalled
+        expr: >
+          changes(tidemark_rebuild_documents_done[5m]) == 0
+          and on (index, peer_region) tidemark_rebuild_state{state="building"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The rebuild of index {{ $labels.index }} makes no progress in region {{ $labels.peer_region }}."
+      - alert: TidemarkRequestsFailing
+        expr: >
+          sum by (region) (rate(tidemark_http_requests_seconds_count{status=~"429|5.."}[5m]))
+          / sum by (region) (rate(tidemark_http_requests_seconds_count[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of the requests in region {{ $labels.region }} get 429 or 5xx."
+      - alert: TidemarkReplicaFailing
+        expr: increase(tidemark_index_replica_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica on node {{ $labels.instance }} has failed. The node's log names the cause."
+      - alert: TidemarkDiskAlmostFull
+        expr: disk_free_bytes{job="tidemark"} / disk_total_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The data directory of node {{ $labels.instance }} has less than 10% free."

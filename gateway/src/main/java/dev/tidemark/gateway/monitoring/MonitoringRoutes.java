@@ -1,0 +1,91 @@
+package dev.tidemark.gateway.monitoring;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.gateway.http.Access;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.monitoring.MetricsService.ScrapeRequest;
+import dev.tidemark.gateway.monitoring.MetricsService.ScrapeResponse;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The endpoints for Prometheus, and the status page. */
+public final class MonitoringRoutes {
+    /** Shorter than the default scrape timeout of Prometheus, so that it records the cause. */
+    private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private final RoleContext context;
+    private final Executor workers;
+
+    public MonitoringRoutes(RoleContext context, Executor workers) {
+        this.context = context;
+        this.workers = workers;
+    }
+
+    public List<Route> listRoutes() {
+        RestResponse page = StatusPage.createResponse();
+        return List.of(
+                Route.of("GET /metrics", Access.READ, Set.of("node"), this::getMetrics),
+                Route.of("GET /_metrics/targets", Access.READ, Set.of(), this::listTargets),
+                Route.of("GET /_ui", Access.READ, Set.of(), _ -> CompletableFuture.completedFuture(page)));
+    }
+
+    private CompletableFuture<RestResponse> getMetrics(RestRequest request) {
+        String nodeName = request.getParameters().get("node");
+        CompletableFuture<ScrapeResponse> metrics = nodeName == null
+                ? CompletableFuture.supplyAsync(() -> MetricsService.scrapeMetrics(context), workers)
+                : fetchMetrics(nodeName);
+        return metrics.thenApply(response ->
+                new RestResponse(200, METRICS_TYPE, response.text().getBytes(StandardCharsets.UTF_8), List.of()));
+    }
+
+    private CompletableFuture<ScrapeResponse> fetchMetrics(String nodeName) {
+        NodeSpec node = context.getTopology()
+                .findNode(nodeName)
+                .orElseThrow(
+                        () -> new ApiException(404, "resource_not_found_exception", "no such node [" + nodeName + "]"));
+        return context.endpoint()
+                .call(
+                        new Address(nodeName, node.roles().getFirst()),
+                        Lane.REQUEST,
+                        new ScrapeRequest(),
+                        SCRAPE_TIMEOUT);
+    }
+
+    /**
+     * Lists this region's nodes in the format of Prometheus's HTTP service discovery. Each is scraped through the
+     * address that this request used, which may be that of a load balancer.
+     */
+    private CompletableFuture<RestResponse> listTargets(RestRequest request) {
+        String authority = request.findHeader("Host");
+        if (authority == null) {
+            throw ApiException.illegalArgument("header [Host] is required");
+        }
+        ArrayNode groups = Json.MAPPER.createArrayNode();
+        for (NodeSpec node : context.getTopology().nodes()) {
+            if (node.region().equals(context.node().region())) {
+                ObjectNode group = groups.addObject();
+                group.putArray("targets").add(authority);
+                group.putObject("labels")
+                        .put("__param_node", node.name())
+                        .put("instance", node.name())
+                        .put("region", node.region());
+            }
+        }
+        return CompletableFuture.completedFuture(RestResponse.ofJson(200, groups));
+    }
+}
