@@ -70,3 +70,7 @@ capacity estimate followed the throttled drain rate down, and writes in *every* 
 with 429s. Throttling does not remove lag from an open-loop writer; it moves it in front of the log and shares it out. The
 target is now 1 s, and a queue counts as standing from 0.7 s, which leaves a bulk load within the 3 s promise and lets a
 shorter disturbance pass.
+
+The next run refused writes with "flow control admits 5132 writes per second" in a second in which 29,420 were saved. The
+limit swings with each report, and the refusal divided the queue by its lowest value. It now uses the higher of the limit
+and its two-second average.

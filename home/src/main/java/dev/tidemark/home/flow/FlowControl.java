@@ -16,6 +16,7 @@ public final class FlowControl {
     private static final double NANOS_PER_SECOND = 1e9;
     private static final int BYTES_PER_WRITE = 1024;
     private static final double BURST_SECONDS = 0.1;
+    private static final double AVERAGING_SECONDS = 2;
     private static final double UNMEASURED_CAPACITY_RATIO = 2.5;
     private static final Duration INITIAL_RATE_WINDOW = Duration.ofSeconds(5);
     private static final Duration MIN_ADMISSION_DELAY = Duration.ofMillis(1);
@@ -31,6 +32,7 @@ public final class FlowControl {
     private final Map<String, RegionRateLimit> regionLimits = new LinkedHashMap<>();
     private double availableCost;
     private double refillTime;
+    private double averageRateLimit = Double.POSITIVE_INFINITY;
     private volatile double rateLimit = Double.POSITIVE_INFINITY;
 
     public FlowControl(EventLoop loop, CommitTimeline timeline, Settings settings, Duration silenceTimeout) {
@@ -79,6 +81,11 @@ public final class FlowControl {
         return rateLimit;
     }
 
+    /** Returns the rate at which a queue can be expected to drain. One report can lower the limit far below that. */
+    public double getExpectedRate() {
+        return Math.max(rateLimit, averageRateLimit);
+    }
+
     /** Returns zero if a record may be admitted now, and otherwise the delay after which to ask again. */
     public Duration getAdmissionDelay() {
         if (availableCost <= 0) {
@@ -106,6 +113,9 @@ public final class FlowControl {
         availableCost = Double.isInfinite(rate)
                 ? minimumRate * BURST_SECONDS
                 : Math.min(rate * BURST_SECONDS, availableCost + rate * (time - refillTime));
+        averageRateLimit = Double.isInfinite(rate) || Double.isInfinite(averageRateLimit)
+                ? rate
+                : averageRateLimit + (rate - averageRateLimit) * Math.min(1, (time - refillTime) / AVERAGING_SECONDS);
         refillTime = time;
         rateLimit = rate;
     }

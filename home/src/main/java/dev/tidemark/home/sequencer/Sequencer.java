@@ -89,7 +89,7 @@ public final class Sequencer {
             throw ApiException.rejected("the home log has " + pendingBytes
                     + " bytes of pending writes, and its limit is " + MAX_PENDING_BYTES + "; retry with backoff");
         }
-        double rateLimit = flowControl.getRateLimit();
+        double rateLimit = flowControl.getExpectedRate();
         if (queue.getRoundOperationCount() / rateLimit * 1_000 > queueTimeout.toMillis() * MAX_FIRST_TURN_WAIT_RATIO) {
             throw ApiException.rejected("flow control admits " + Math.round(rateLimit) + " writes per second, and "
                     + queue.getRoundOperationCount() + " writes are ahead of this request; retry with backoff");
