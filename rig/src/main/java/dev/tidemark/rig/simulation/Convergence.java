@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
 /** What the cluster must reach once the faults have ended. */
 record Convergence(SimulatedCluster cluster, Workload workload) {
     /** Exceeds the longest timeout that a lost message can cost, which is 50 s for a backfill request. */
-    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     private static final Duration MAX_LAG = Duration.ofSeconds(3);
 

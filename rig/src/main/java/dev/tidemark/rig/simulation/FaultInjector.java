@@ -40,9 +40,10 @@ final class FaultInjector {
             cluster.getSimulation().runFor(Duration.ofNanos(drawNanos(MAX_FAULT_GAP_MS)));
         }
         endFaults();
-    }
+if (random.nextBoolean()) { new LastingFault(cluster, workload, partitions).awaitProgress(); }
+}
 
-    private void injectFault(FaultKind kind, SimulatedNode node) {
+private void injectFault(FaultKind kind, SimulatedNode node) {
         LOG.info("injecting {} at node {}", kind, node.getSpec().name());
         List<SimulatedNode> region = cluster.listNodes(node.getSpec().region());
         switch (kind) {
@@ -99,12 +100,7 @@ final class FaultInjector {
     }
 
     private void addPartition(List<SimulatedNode> first, List<SimulatedNode> second) {
-        boolean oneWay = random.nextBoolean();
-        scheduleUndo(
-                2,
-                random.nextBoolean()
-                        ? partitions.addPartition(first, second, oneWay)
-                        : partitions.addPartition(second, first, oneWay));
+        scheduleUndo(2, partitions.addRandomPartition(first, second, random));
     }
 
     private void disturbMessages() {

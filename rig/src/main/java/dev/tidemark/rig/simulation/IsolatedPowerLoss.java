@@ -6,7 +6,6 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** The demand of I5 on a region that loses power while it is cut off: it serves again what it served before. */
 final class IsolatedPowerLoss {
@@ -51,15 +50,4 @@ final class IsolatedPowerLoss {
     private boolean tryRead(IndexMetadata index) {
         GatewayNode gateway =
                 SimulatedCluster.listGateways(cluster.listNodes(region)).getFirst();
-        CompletableFuture<ReadResult<GatewayNode.IndexScan>> read =
-                gateway.readIndex(index.name(), FreshnessDemand.NONE);
-        cluster.getSimulation().runUntil(read::isDone, RECOVERY_TIMEOUT);
-        return read.state() == CompletableFuture.State.SUCCESS
-                && (read.resultNow() instanceof ReadResult.Success
-                        || read.resultNow()
-                                .point()
-                                .catalog()
-                                .findIndex(index.id())
-                                .isEmpty());
-    }
-}
+return cluster.awaitResult(gateway.readIndex(index.name(), FreshnessDemand.NONE)).filter(result -> result instanceof ReadResult.Success || result.point().catalog().findIndex(index.id()).isEmpty()).isPresent(); } }

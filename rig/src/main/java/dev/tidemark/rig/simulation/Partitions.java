@@ -1,5 +1,6 @@
 package dev.tidemark.rig.simulation;
 
+import java.util.random.RandomGenerator;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,7 +34,13 @@ final class Partitions {
         return () -> partitions.remove(partition);
     }
 
-    private boolean blocksMessage(String from, String to) {
+    /** Adds a partition in both directions, or in a random one. */
+Runnable addRandomPartition(List<SimulatedNode> first, List<SimulatedNode> second, RandomGenerator random) {
+ boolean oneWay = random.nextBoolean();
+ return random.nextBoolean() ? addPartition(first, second, oneWay) : addPartition(second, first, oneWay);
+}
+
+private boolean blocksMessage(String from, String to) {
         for (Partition partition : partitions) {
             if (partition.blocksMessage(from, to)) {
                 return true;

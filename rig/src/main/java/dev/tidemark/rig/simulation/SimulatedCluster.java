@@ -1,5 +1,7 @@
 package dev.tidemark.rig.simulation;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
@@ -12,7 +14,8 @@ import java.util.random.RandomGenerator;
 
 /** The nodes, network, clock and checkers of one run. Not thread-safe. */
 final class SimulatedCluster {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(90);
+private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Scenario scenario;
     private final Defect defect;
@@ -102,7 +105,13 @@ final class SimulatedCluster {
         return true;
     }
 
-    /** Describes every relay and replica, for a failure message. */
+    /** Runs the cluster until {@code future} is done, and returns its result unless it has failed. */
+<T> Optional<T> awaitResult(CompletableFuture<T> future) {
+ if (!simulation.runUntil(future::isDone, REQUEST_TIMEOUT)) { throw new AssertionError("progress: a request has no outcome after " + REQUEST_TIMEOUT + describeState()); }
+ return future.isCompletedExceptionally() ? Optional.empty() : Optional.of(future.resultNow());
+}
+
+/** Describes every relay and replica, for a failure message. */
     String describeState() {
         StringBuilder text = new StringBuilder("\n  home " + history.getState().tick());
         for (SimulatedNode node : nodes) {
