@@ -13,8 +13,9 @@ final class RegionProtocol {
      * All replicas of the sending index node.
      *
      * @param processId random; with {@code sequence} it identifies a report that a newer one has overtaken
+     * @param connected whether the node has recently had a reply from the receiving relay
      */
-    record ReplicaReport(long processId, long sequence, List<ReplicaStatus> replicas)
+    record ReplicaReport(long processId, long sequence, boolean connected, List<ReplicaStatus> replicas)
             implements Request<RegionPosition> {
         @Override
         public Class<RegionPosition> getResponseType() {

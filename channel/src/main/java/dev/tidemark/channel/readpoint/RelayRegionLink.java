@@ -2,6 +2,8 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.channel.readpoint.RegionProtocol.RegionPosition;
 import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
@@ -10,6 +12,7 @@ import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ public final class RelayRegionLink implements RegionLink {
     private boolean reportScheduled;
 
     // Confined to the loop.
+    private final Map<String, Long> replyNanosByRelay = new HashMap<>();
     private long sequence;
     private @Nullable RegionPosition position;
     private @Nullable RegionStatus regionStatus;
@@ -82,16 +86,28 @@ public final class RelayRegionLink implements RegionLink {
     }
 
     private void sendReport() {
-        ReplicaReport report;
+        List<ReplicaStatus> statuses;
         synchronized (this) {
             reportScheduled = false;
-            report = new ReplicaReport(processId, ++sequence, List.copyOf(replicas.values()));
+            statuses = List.copyOf(replicas.values());
         }
+        sequence++;
+        long nowNanos = context.loop().getNanoTime();
         for (String relay :
                 context.getTopology().listVotingRelays(context.node().region())) {
+            long silenceNanos = nowNanos - replyNanosByRelay.computeIfAbsent(relay, _ -> nowNanos);
+            boolean connected = silenceNanos < context.loop().scaleTimeout(REPORT_TIMEOUT.toNanos());
+            ReplicaReport report = new ReplicaReport(processId, sequence, connected, statuses);
             context.endpoint()
                     .call(new Address(relay, Role.RELAY), Lane.CONTROL, report, REPORT_TIMEOUT)
-                    .thenAccept(reply -> context.loop().execute(() -> acceptPosition(reply)));
+                    .whenComplete((reply, failure) -> context.loop().execute(() -> {
+                        if (failure == null || Futures.unwrapFailure(failure) instanceof ApiException) {
+                            replyNanosByRelay.put(relay, context.loop().getNanoTime());
+                        }
+                        if (failure == null) {
+                            acceptPosition(reply);
+                        }
+                    }));
         }
     }
 

@@ -68,9 +68,11 @@ final class ReplicaTable {
         }
     }
 
+    /** A node that sends but does not receive is not live: it would never do the work that the others leave to it. */
     boolean isLive(String node) {
         ReceivedReport received = reports.get(node);
         return received != null
+                && received.report().connected()
                 && loop.getNanoTime() - received.nanoTime() < loop.scaleTimeout(LIVENESS_TIMEOUT.toNanos());
     }
 

@@ -28,6 +28,12 @@ final class ParentSelector {
     private static final long TAKEOVER_DELAY_NANOS = Duration.ofMillis(300).toNanos();
     private static final long DETOUR_POLL_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
 
+    /** Longer than an election, during which no other region has a better source. */
+    private static final long LEADER_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** The peers have taken over from a relay whose process has stood still for this long. */
+    private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
     /** The source to use; if {@code gap}, it does not hold the next record, and no other reachable source does. */
     record Selection(Source source, boolean gap) {}
 
@@ -35,9 +41,10 @@ final class ParentSelector {
     private final SegmentLog log;
     private final Subscriber subscriber;
     private final String self;
-    private final long startNanos;
+
     private final ProgressTracker peerProgress;
     private final ProgressTracker logNodeProgress;
+    private final ProgressTracker upstreamProgress;
     private List<Source> peers = List.of();
     private List<Source> currentPeers = List.of();
 
@@ -46,6 +53,9 @@ final class ParentSelector {
 
     private Access access = Access.NONE;
     private long accessGainedNanos;
+    private long warmUpStartNanos;
+    private long selectionNanos;
+    private long leaderSeenNanos;
     private boolean historyMismatch;
 
     ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber) {
@@ -53,9 +63,12 @@ final class ParentSelector {
         this.log = log;
         this.peerProgress = new ProgressTracker(context.loop());
         this.logNodeProgress = new ProgressTracker(context.loop());
+        this.upstreamProgress = new ProgressTracker(context.loop());
         this.subscriber = subscriber;
         this.self = context.node().name();
-        this.startNanos = context.loop().getNanoTime();
+        warmUpStartNanos = context.loop().getNanoTime();
+        selectionNanos = warmUpStartNanos;
+        leaderSeenNanos = warmUpStartNanos;
     }
 
     Access getAccess() {
@@ -76,7 +89,7 @@ final class ParentSelector {
         subscriber.pollSources(listPeerNodes(), Role.RELAY);
         if (isVoting()) {
             subscriber.pollSources(context.getTopology().listLogNodes(), Role.LOG);
-            if (upstreams.stream().noneMatch(this::isHealthyLogNode)) {
+            if (isLeaderSilent() || upstreams.stream().noneMatch(this::isHealthyLogNode)) {
                 subscriber.pollSources(listRemoteRelays(), Role.RELAY);
             }
         }
@@ -84,8 +97,9 @@ final class ParentSelector {
 
     /** Returns the best source now, given the present {@code parent}, or empty if none has anything to offer. */
     Optional<Selection> selectParent(@Nullable Address parent, boolean logWritable) {
+        boolean warmingUp = updateWarmUp();
         refreshSources(parent);
-        if (context.loop().getNanoTime() - startNanos < context.loop().scaleTimeout(WARM_UP_NANOS)) {
+        if (warmingUp) {
             return Optional.empty();
         }
         long headSeqNo = log.getHeadSeqNo();
@@ -115,6 +129,22 @@ final class ParentSelector {
                         .findFirst())
                 .map(source -> new Selection(source, false))
                 .or(() -> fallbacks.stream().findFirst().map(source -> new Selection(source, true)));
+    }
+
+    /** Returns whether the relay has only just started or resumed, and may not know yet that it is behind its peers. */
+    private boolean updateWarmUp() {
+        long nowNanos = context.loop().getNanoTime();
+        if (nowNanos - selectionNanos > context.loop().scaleTimeout(MAX_PAUSE_NANOS)) {
+            warmUpStartNanos = nowNanos;
+            leaderSeenNanos = nowNanos;
+            access = Access.NONE;
+        }
+        selectionNanos = nowNanos;
+        return nowNanos - warmUpStartNanos < context.loop().scaleTimeout(WARM_UP_NANOS);
+    }
+
+    private boolean isLeaderSilent() {
+        return context.loop().getNanoTime() - leaderSeenNanos > context.loop().scaleTimeout(LEADER_SILENCE_NANOS);
     }
 
     private void updateAccess(boolean logWritable) {
@@ -194,7 +224,19 @@ final class ParentSelector {
                 .sorted(preferParent(parent)
                         .thenComparingLong(source -> source.getRoundTripNanos()
                                 + source.status().upstream().roundTripNanos()));
-        upstreams = Stream.concat(direct, detours).toList();
+        if (logNodes.stream().anyMatch(source -> source.status().upstream().leader())) {
+            leaderSeenNanos = nowNanos;
+        }
+        List<Source> reachable = Stream.concat(direct, detours).toList();
+        List<Source> current = upstreamProgress.selectCurrent(reachable, 0, nowNanos);
+        // A source that has stalled at this relay's head seems to continue it, and would hide a gap before the others.
+        // Log nodes without their leader may be a minority that commits nothing, and they cannot take writes or probes.
+        boolean leaderSilent = isLeaderSilent();
+        upstreams = reachable.stream()
+                .filter(source -> current.contains(source) || source.status().getHeadSeqNo() > log.getHeadSeqNo())
+                .sorted(Comparator.comparing(
+                        source -> leaderSilent && !source.status().upstream().reachesLeader()))
+                .toList();
     }
 
     private List<Source> listCompatibleSources(List<String> nodes, Role role) {

@@ -259,7 +259,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         Source parent = findParent().orElse(null);
         if (parent == null
                 || parent.status().upstream().path().contains(context.node().name())) {
-            return new Upstream(false, false, selector.getAccess(), List.of(), 0);
+            return new Upstream(false, false, false, selector.getAccess(), List.of(), 0);
         }
         Upstream above = parent.status().upstream();
         List<String> path = new ArrayList<>(above.path());
@@ -268,6 +268,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         }
         return new Upstream(
                 above.connected(),
+                above.reachesLeader(),
                 !isPeer(parent.address()),
                 selector.getAccess(),
                 List.copyOf(path),

@@ -6,13 +6,20 @@ import java.util.List;
  * How a source gets its records.
  *
  * @param connected whether records flow to it from a log node
+ * @param reachesLeader whether that log node is the Raft leader
  * @param leader for a log node, whether it is the Raft leader; for a relay, whether it pulls its region's WAN copy
  * @param access the best way in which a relay could pull that copy
  * @param path the relays between the source and the log node, nearest first
  * @param roundTripNanos the sum of the round trips along {@code path}
  */
-public record Upstream(boolean connected, boolean leader, Access access, List<String> path, long roundTripNanos) {
-    public static final Upstream NONE = new Upstream(false, false, Access.NONE, List.of(), 0);
+public record Upstream(
+        boolean connected,
+        boolean reachesLeader,
+        boolean leader,
+        Access access,
+        List<String> path,
+        long roundTripNanos) {
+    public static final Upstream NONE = new Upstream(false, false, false, Access.NONE, List.of(), 0);
 
     /** From best to worst. */
     public enum Access {
@@ -23,6 +30,6 @@ public record Upstream(boolean connected, boolean leader, Access access, List<St
     }
 
     public static Upstream ofLogNode(boolean leader) {
-        return new Upstream(true, leader, Access.DIRECT, List.of(), 0);
+        return new Upstream(true, leader, leader, Access.DIRECT, List.of(), 0);
     }
 }

@@ -20,6 +20,6 @@ public interface HomeClient {
      */
     <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout);
 
-    /** Sets the relays through which home is reached while no log node is responsive directly, nearest first. */
+    /** Sets the relays through which home is reached while the leader is not responsive directly, nearest first. */
     void setRouteToHome(List<String> via);
 }

@@ -51,14 +51,18 @@ public final class RoutingHomeClient implements HomeClient {
     private @Nullable Address selectTarget() {
         List<String> logNodes = context.getTopology().listLogNodes();
         int first = Math.max(0, logNodes.indexOf(presumedLeader));
+        List<String> via = routeToHome;
         for (int i = 0; i < logNodes.size(); i++) {
             String node = logNodes.get((first + i) % logNodes.size());
             if (context.endpoint().isResponsive(node)) {
                 return new Address(node, Role.LOG);
             }
+            // The relays have a route only while the leader is not among the log nodes that they reach.
+            if (!via.isEmpty()) {
+                return new Address(node, Role.LOG, via);
+            }
         }
-        List<String> via = routeToHome;
-        return via.isEmpty() ? null : new Address(logNodes.get(first), Role.LOG, via);
+        return null;
     }
 
     private void skipNode(String node) {

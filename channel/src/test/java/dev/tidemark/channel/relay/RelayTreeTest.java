@@ -64,6 +64,32 @@ class RelayTreeTest {
     }
 
     @Test
+    void catchesUpFromItsPeersAfterLongPause() {
+        SimulatedChannel channel = new SimulatedChannel(2, Map.of(), 3, "eu").startNodes();
+        channel.network.getProcess("eu-1").pause();
+        channel.runWrites(Duration.ofSeconds(30));
+        channel.network.getProcess("eu-1").resume();
+        channel.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(channel.isCurrent("eu-1")).isTrue();
+        assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("home-1");
+        // The frames that were sent before the subscription expired still arrive.
+        assertThat(channel.getLink("eu-1").liveWanBytes())
+                .isLessThan(channel.getLink("eu-2").liveWanBytes() / 4);
+    }
+
+    @Test
+    void feedsThroughAnotherRegionWhileTheLeaderIsOutOfReach() {
+        SimulatedChannel channel = new SimulatedChannel(3, Map.of(), 3, "eu", "asia").startNodes();
+        channel.network.setPartition((from, to) -> from.startsWith("eu") && to.equals("home-1"));
+        channel.runWrites(Duration.ofSeconds(2));
+        assertThat(channel.getLink("eu-1").parentRegion()).isEqualTo("home");
+
+        channel.runWrites(Duration.ofSeconds(3));
+        assertThat(channel.getLink("eu-3").routeToHome()).containsExactly("asia-1");
+    }
+
+    @Test
     void feedsThroughAnotherRegionWhileTheLinkToHomeIsCut() {
         SimulatedChannel channel = new SimulatedChannel(3, Map.of(), 3, "eu", "asia").startNodes();
         channel.cutLinks("eu", "home");

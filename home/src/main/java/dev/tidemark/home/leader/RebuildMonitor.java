@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Follows the regions' progress on target generations, and derives cutovers and failures. Confined to the loop. */
 final class RebuildMonitor {
@@ -39,8 +38,8 @@ final class RebuildMonitor {
         long firstDocumentsDone;
         long firstProgressNanos;
 
-        @Nullable
-        Long usableSinceNanos;
+        /** By relay, because one that is cut off from the others sees only some of the replicas. */
+        final Map<String, Long> usableSinceNanos = new HashMap<>();
 
         boolean ready;
         boolean observed;
@@ -77,7 +76,7 @@ final class RebuildMonitor {
             if (!building) {
                 continue;
             }
-            updateReadiness(build, index, status.region(), replicas);
+            updateReadiness(build, index, status, replicas);
             Catalog next = findDocumentError(replicas)
                     .map(error -> editor.failRebuild(index, error))
                     .orElse(catalog);
@@ -156,12 +155,12 @@ final class RebuildMonitor {
     }
 
     private void updateReadiness(
-            Build build, IndexMetadata index, String region, Map<ShardId, Map<String, ReplicaStatus>> replicas) {
+            Build build, IndexMetadata index, RegionStatus status, Map<ShardId, Map<String, ReplicaStatus>> replicas) {
         Generation target = index.getTargetGeneration();
         boolean usable = true;
         boolean complete = true;
         for (ShardId shard : index.listShards(target)) {
-            List<String> nodes = target.listReplicaNodes(region, shard.shardNumber());
+            List<String> nodes = target.listReplicaNodes(status.region(), shard.shardNumber());
             List<ReplicaStatus> liveCopies = nodes.stream()
                     .flatMap(node -> Optional.ofNullable(
                             replicas.getOrDefault(shard, Map.of()).get(node))
@@ -173,8 +172,10 @@ final class RebuildMonitor {
             complete &= liveCopies.size() == nodes.size();
         }
         long nanoTime = loop.getNanoTime();
-        long usableSinceNanos = build.usableSinceNanos == null ? nanoTime : build.usableSinceNanos;
-        build.usableSinceNanos = usable ? usableSinceNanos : null;
+        long usableSinceNanos = build.usableSinceNanos.computeIfAbsent(status.relayNode(), _ -> nanoTime);
+        if (!usable) {
+            build.usableSinceNanos.remove(status.relayNode());
+        }
         build.ready = usable && (complete || nanoTime - usableSinceNanos >= MISSING_REPLICA_TIMEOUT.toNanos());
     }
 

@@ -40,10 +40,12 @@ final class FaultInjector {
             cluster.getSimulation().runFor(Duration.ofNanos(drawNanos(MAX_FAULT_GAP_MS)));
         }
         endFaults();
-if (random.nextBoolean()) { new LastingFault(cluster, workload, partitions).awaitProgress(); }
-}
+        if (random.nextBoolean()) {
+            new LastingFault(cluster, workload, partitions).awaitProgress();
+        }
+    }
 
-private void injectFault(FaultKind kind, SimulatedNode node) {
+    private void injectFault(FaultKind kind, SimulatedNode node) {
         LOG.info("injecting {} at node {}", kind, node.getSpec().name());
         List<SimulatedNode> region = cluster.listNodes(node.getSpec().region());
         switch (kind) {

@@ -50,4 +50,9 @@ final class IsolatedPowerLoss {
     private boolean tryRead(IndexMetadata index) {
         GatewayNode gateway =
                 SimulatedCluster.listGateways(cluster.listNodes(region)).getFirst();
-return cluster.awaitResult(gateway.readIndex(index.name(), FreshnessDemand.NONE)).filter(result -> result instanceof ReadResult.Success || result.point().catalog().findIndex(index.id()).isEmpty()).isPresent(); } }
+        return cluster.awaitResult(gateway.readIndex(index.name(), FreshnessDemand.NONE))
+                .filter(result -> result instanceof ReadResult.Success
+                        || result.point().catalog().findIndex(index.id()).isEmpty())
+                .isPresent();
+    }
+}

@@ -145,9 +145,10 @@ final class LastingFault {
 
     private boolean isServing(GatewayNode gateway, List<String> indexNames, FreshnessDemand demand) {
         return cluster.awaitResult(gateway.callHome(new GetCatalogRequest())).isPresent()
-                && indexNames.stream().allMatch(name -> cluster.awaitResult(gateway.readIndex(name, demand))
-                        .filter(ReadResult.Success.class::isInstance)
-                        .isPresent());
+                && indexNames.stream()
+                        .allMatch(name -> cluster.awaitResult(gateway.readIndex(name, demand))
+                                .filter(ReadResult.Success.class::isInstance)
+                                .isPresent());
     }
 
     private boolean isActiveAtPoint(String region, IndexMetadata index) {
@@ -161,7 +162,7 @@ final class LastingFault {
     private static boolean isPlacedOn(List<SimulatedNode> nodes, Generation generation) {
         String region = nodes.getFirst().getSpec().region();
         return generation.placement().getOrDefault(region, List.of()).stream()
-                .allMatch(holders ->
-                        nodes.stream().anyMatch(node -> holders.contains(node.getSpec().name())));
+                .allMatch(holders -> nodes.stream()
+                        .anyMatch(node -> holders.contains(node.getSpec().name())));
     }
 }

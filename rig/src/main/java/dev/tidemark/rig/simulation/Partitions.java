@@ -1,11 +1,11 @@
 package dev.tidemark.rig.simulation;
 
-import java.util.random.RandomGenerator;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 
 /** The partitions that are in effect. They may overlap. */
 final class Partitions {
@@ -35,12 +35,12 @@ final class Partitions {
     }
 
     /** Adds a partition in both directions, or in a random one. */
-Runnable addRandomPartition(List<SimulatedNode> first, List<SimulatedNode> second, RandomGenerator random) {
- boolean oneWay = random.nextBoolean();
- return random.nextBoolean() ? addPartition(first, second, oneWay) : addPartition(second, first, oneWay);
-}
+    Runnable addRandomPartition(List<SimulatedNode> first, List<SimulatedNode> second, RandomGenerator random) {
+        boolean oneWay = random.nextBoolean();
+        return random.nextBoolean() ? addPartition(first, second, oneWay) : addPartition(second, first, oneWay);
+    }
 
-private boolean blocksMessage(String from, String to) {
+    private boolean blocksMessage(String from, String to) {
         for (Partition partition : partitions) {
             if (partition.blocksMessage(from, to)) {
                 return true;

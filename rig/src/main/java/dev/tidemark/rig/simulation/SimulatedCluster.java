@@ -1,7 +1,5 @@
 package dev.tidemark.rig.simulation;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
@@ -9,13 +7,15 @@ import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** The nodes, network, clock and checkers of one run. Not thread-safe. */
 final class SimulatedCluster {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(90);
-private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Scenario scenario;
     private final Defect defect;
@@ -106,12 +106,14 @@ private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     }
 
     /** Runs the cluster until {@code future} is done, and returns its result unless it has failed. */
-<T> Optional<T> awaitResult(CompletableFuture<T> future) {
- if (!simulation.runUntil(future::isDone, REQUEST_TIMEOUT)) { throw new AssertionError("progress: a request has no outcome after " + REQUEST_TIMEOUT + describeState()); }
- return future.isCompletedExceptionally() ? Optional.empty() : Optional.of(future.resultNow());
-}
+    <T> Optional<T> awaitResult(CompletableFuture<T> future) {
+        if (!simulation.runUntil(future::isDone, REQUEST_TIMEOUT)) {
+            throw new AssertionError("progress: a request has no outcome after " + REQUEST_TIMEOUT + describeState());
+        }
+        return future.isCompletedExceptionally() ? Optional.empty() : Optional.of(future.resultNow());
+    }
 
-/** Describes every relay and replica, for a failure message. */
+    /** Describes every relay and replica, for a failure message. */
     String describeState() {
         StringBuilder text = new StringBuilder("\n  home " + history.getState().tick());
         for (SimulatedNode node : nodes) {
