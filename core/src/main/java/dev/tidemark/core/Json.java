@@ -1,5 +1,6 @@
 package dev.tidemark.core;
 
+import tools.jackson.dataformat.cbor.CBORWriteFeature;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -20,8 +21,11 @@ public final class Json {
                     .build())
             .build();
 
-    /** For records on the wire and on disk. Serializes record components only, never derived getters. */
-    public static final CBORMapper BINARY_MAPPER = CBORMapper.builder(CBORFactory.builder()
+    /**
+     * For records on the wire and on disk. Serializes record components only, never derived getters. An unpaired
+     * surrogate becomes U+FFFD instead of failing the message, because error reasons quote clients' text.
+     */
+    public static final CBORMapper BINARY_MAPPER = CBORMapper.builder(CBORFactory.builder().enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
                     .streamReadConstraints(UNLIMITED_STRINGS)
                     .build())
             .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)

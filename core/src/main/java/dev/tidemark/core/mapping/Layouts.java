@@ -1,5 +1,6 @@
 package dev.tidemark.core.mapping;
 
+import org.apache.lucene.util.UnicodeUtil;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
@@ -55,6 +56,10 @@ public final class Layouts {
             mappingsJson = MappingParser.normalizeMappings(mappings, maxDepth).toString();
         }
         Layout layout = new Layout(shardCount, replicaCount, allowRecreate, settings.toString(), mappingsJson);
+        // UTF-8 cannot represent one, so the other nodes would receive a different layout.
+        if (!UnicodeUtil.validUTF16String(layout.settingsJson() + mappingsJson)) {
+            throw ApiException.illegalArgument("the index definition contains an unpaired surrogate");
+        }
         Schema.of(layout);
         return layout;
     }
