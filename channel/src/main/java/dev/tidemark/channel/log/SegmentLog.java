@@ -1,5 +1,6 @@
 package dev.tidemark.channel.log;
 
+import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
@@ -35,6 +36,7 @@ public final class SegmentLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
     private static final long TAIL_BYTES = 16 << 20;
     private static final long FLUSH_BYTES = 4 << 20;
+private static final long MAX_DECODED_READ_BYTES = 4 << 20;
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
     private final EventLoop loop;
@@ -197,7 +199,7 @@ public final class SegmentLog implements AutoCloseable {
         }
         diskExecutor.execute(() -> {
             List<Batch> batches = inMemory.isEmpty() ? store.readBatches(afterSeqNo) : inMemory;
-            List<T> mapped = batches.stream().map(mapper).toList();
+            List<T> mapped = limitDecodedSize(batches).stream().map(mapper).toList();
             loop.execute(() -> {
                 if (mapped.isEmpty()) {
                     storedRanges = mergeRanges(store.listRanges());
@@ -287,6 +289,15 @@ public final class SegmentLog implements AutoCloseable {
         flushing = false;
         failing = true;
         nextFlush.thenRun(() -> flush.complete(null));
+    }
+
+    /** Returns a prefix with at least one batch, if there is one. Compressed size alone bounds nothing. */
+    private static List<Batch> limitDecodedSize(List<Batch> batches) {
+        int batchCount = 0;
+        for (long decodedBytes = 0; batchCount < batches.size() && decodedBytes < MAX_DECODED_READ_BYTES; batchCount++) {
+            decodedBytes += RecordCodec.getDecodedSize(batches.get(batchCount).payload());
+        }
+        return batches.subList(0, batchCount);
     }
 
     private void evictTail(long expiredSeqNo) {
