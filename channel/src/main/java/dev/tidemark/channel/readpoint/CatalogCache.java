@@ -1,5 +1,8 @@
 package dev.tidemark.channel.readpoint;
 
+import java.util.Map;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import dev.tidemark.channel.readpoint.RegionProtocol.CatalogRequest;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
@@ -14,13 +17,20 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Fetches catalogs from the region's relays, and keeps the most recent ones. Thread-safe. */
+/** Fetches catalogs from the region's relays, and keeps the most recently used ones. Thread-safe. */
 public final class CatalogCache {
     private static final int MAX_CATALOG_COUNT = 8;
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
 
     private final RoleContext context;
-    private final ConcurrentNavigableMap<Long, CompletableFuture<Catalog>> catalogs = new ConcurrentSkipListMap<>();
+    
+/** In access order, so that a stalled point keeps its catalog however many newer ones arrive. */
+private final Map<Long, CompletableFuture<Catalog>> catalogs = Collections.synchronizedMap(new LinkedHashMap<>(16, 0.75f, true) {
+    @Override
+    protected boolean removeEldestEntry(Map.Entry<Long, CompletableFuture<Catalog>> eldest) {
+        return size() > MAX_CATALOG_COUNT;
+    }
+});
 
     public CatalogCache(RoleContext context) {
         this.context = context;
@@ -35,10 +45,6 @@ public final class CatalogCache {
         CompletableFuture<Catalog> cached = catalogs.putIfAbsent(seqNo, result);
         if (cached != null) {
             return cached;
-        }
-        if (catalogs.size() > MAX_CATALOG_COUNT) {
-            // A stalled point needs the oldest catalog for as long as it stalls; the newest ones serve otherwise.
-            catalogs.remove(catalogs.higherKey(catalogs.firstKey()));
         }
         List<String> relays =
                 context.getTopology().listVotingRelays(context.node().region());
