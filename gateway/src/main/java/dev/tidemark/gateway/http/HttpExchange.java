@@ -166,8 +166,7 @@ final class HttpExchange {
         }
         RequestBudget.Reservation share = admitted.reservation();
         result.whenComplete((value, failure) -> {
-            RestResponse plain = failure == null ? value : RestResponse.ofError(RestResponse.toApiException(failure));
-            share.setBytes(plain.body().length);
+            RestResponse plain = reserveResponse(share, failure == null ? value : RestResponse.ofError(RestResponse.toApiException(failure)));
             if (format.changesBody(plain)) {
                 CompletableFuture.supplyAsync(() -> format.formatResponse(plain), environment.workers())
                         .exceptionally(formatFailure -> plain)
@@ -176,6 +175,21 @@ final class HttpExchange {
                 response.complete(plain);
             }
         });
+    }
+
+    /** A read has no effect, so a response that does not fit is dropped: its client may never collect it. */
+    private RestResponse reserveResponse(RequestBudget.Reservation share, RestResponse result) {
+        RestResponse reserved = result;
+        if (access == Access.READ) {
+            try {
+                share.setBytes(0);
+                share.reserveBytes(result.body().length);
+            } catch (ApiException e) {
+                reserved = RestResponse.ofError(e);
+            }
+        }
+        share.setBytes(reserved.body().length);
+        return reserved;
     }
 
     private CompletableFuture<RestResponse> callHandler(Admission admitted) {

@@ -69,7 +69,7 @@ final class RequestBudget {
             reservedBytes += byteCount;
         }
 
-        /** Replaces the reserved amount by the size of a response, which already exists and cannot be refused. */
+        /** Replaces the reserved amount, whatever the limit. */
         synchronized void setBytes(long byteCount) {
             if (!released) {
                 usedBytes.addAndGet(byteCount - reservedBytes);

@@ -129,7 +129,7 @@ public final class RestRequest {
         if (body.length == 0) {
             return Json.MAPPER.createObjectNode();
         }
-        reserveMemory(body.length * 16L);
+        reserveMemoryForTree();
         try {
             if (Json.MAPPER.readTree(body) instanceof ObjectNode object) {
                 return object;
@@ -144,6 +144,19 @@ public final class RestRequest {
     /** Counts memory that the handler is about to use against the gateway's budget, or throws status 413 or 429. */
     public void reserveMemory(long byteCount) {
         reservation.reserveBytes(byteCount);
+    }
+
+    /** Reserves an upper bound of the heap for the body as a JSON tree, which can be 40 times its size. */
+    public void reserveMemoryForTree() {
+        long byteCount = 3L * body.length;
+        for (byte character : body) {
+            byteCount += switch (character) {
+                case '{' -> 160;
+                case '[', ':', ',' -> 80;
+                default -> 0;
+            };
+        }
+        reserveMemory(byteCount);
     }
 
     /** Cancels {@code future} if the client closes its connection first, and returns it. */

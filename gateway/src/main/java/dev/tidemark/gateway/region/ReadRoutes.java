@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints that search and get documents. {@link ReadOperations} checks their parameters and bodies. */
 public final class ReadRoutes {
-    /** An estimate of the heap that the parsed form of a body needs, per byte. */
-    private static final long PARSED_BYTES_PER_BYTE = 8;
+    
 
     private interface BodyRead {
         CompletableFuture<ReadResponse> executeRead(
@@ -52,7 +51,7 @@ public final class ReadRoutes {
 
     private Route createBodyRoute(String signature, BodyRead read) {
         return Route.of(signature, Access.READ, Route.CHECKED_BY_HANDLER, request -> {
-                    request.reserveMemory(request.getBody().length * PARSED_BYTES_PER_BYTE);
+                    request.reserveMemoryForTree();
                     return formatResponse(
                             request,
                             read.executeRead(
