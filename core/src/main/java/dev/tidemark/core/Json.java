@@ -1,6 +1,5 @@
 package dev.tidemark.core;
 
-import tools.jackson.dataformat.cbor.CBORWriteFeature;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -8,6 +7,7 @@ import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.dataformat.cbor.CBORFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
+import tools.jackson.dataformat.cbor.CBORWriteFeature;
 
 /** The shared Jackson mappers. Thread-safe. */
 public final class Json {
@@ -25,7 +25,8 @@ public final class Json {
      * For records on the wire and on disk. Serializes record components only, never derived getters. An unpaired
      * surrogate becomes U+FFFD instead of failing the message, because error reasons quote clients' text.
      */
-    public static final CBORMapper BINARY_MAPPER = CBORMapper.builder(CBORFactory.builder().enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
+    public static final CBORMapper BINARY_MAPPER = CBORMapper.builder(CBORFactory.builder()
+                    .enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
                     .streamReadConstraints(UNLIMITED_STRINGS)
                     .build())
             .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)

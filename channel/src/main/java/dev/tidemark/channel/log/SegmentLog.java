@@ -1,10 +1,10 @@
 package dev.tidemark.channel.log;
 
-import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.EventLoop;
@@ -36,7 +36,7 @@ public final class SegmentLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
     private static final long TAIL_BYTES = 16 << 20;
     private static final long FLUSH_BYTES = 4 << 20;
-private static final long MAX_DECODED_READ_BYTES = 4 << 20;
+    private static final long MAX_DECODED_READ_BYTES = 4 << 20;
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
     private final EventLoop loop;
@@ -294,7 +294,9 @@ private static final long MAX_DECODED_READ_BYTES = 4 << 20;
     /** Returns a prefix with at least one batch, if there is one. Compressed size alone bounds nothing. */
     private static List<Batch> limitDecodedSize(List<Batch> batches) {
         int batchCount = 0;
-        for (long decodedBytes = 0; batchCount < batches.size() && decodedBytes < MAX_DECODED_READ_BYTES; batchCount++) {
+        for (long decodedBytes = 0;
+                batchCount < batches.size() && decodedBytes < MAX_DECODED_READ_BYTES;
+                batchCount++) {
             decodedBytes += RecordCodec.getDecodedSize(batches.get(batchCount).payload());
         }
         return batches.subList(0, batchCount);

@@ -1,8 +1,5 @@
 package dev.tidemark.channel.readpoint;
 
-import java.util.Map;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import dev.tidemark.channel.readpoint.RegionProtocol.CatalogRequest;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
@@ -11,10 +8,11 @@ import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Fetches catalogs from the region's relays, and keeps the most recently used ones. Thread-safe. */
@@ -23,14 +21,15 @@ public final class CatalogCache {
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
 
     private final RoleContext context;
-    
-/** In access order, so that a stalled point keeps its catalog however many newer ones arrive. */
-private final Map<Long, CompletableFuture<Catalog>> catalogs = Collections.synchronizedMap(new LinkedHashMap<>(16, 0.75f, true) {
-    @Override
-    protected boolean removeEldestEntry(Map.Entry<Long, CompletableFuture<Catalog>> eldest) {
-        return size() > MAX_CATALOG_COUNT;
-    }
-});
+
+    /** In access order, so that a stalled point keeps its catalog however many newer ones arrive. */
+    private final Map<Long, CompletableFuture<Catalog>> catalogs =
+            Collections.synchronizedMap(new LinkedHashMap<>(16, 0.75f, true) {
+                @Override
+                protected boolean removeEldestEntry(Map.Entry<Long, CompletableFuture<Catalog>> eldest) {
+                    return size() > MAX_CATALOG_COUNT;
+                }
+            });
 
     public CatalogCache(RoleContext context) {
         this.context = context;

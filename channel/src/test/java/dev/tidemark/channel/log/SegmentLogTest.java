@@ -1,6 +1,5 @@
 package dev.tidemark.channel.log;
 
-import dev.tidemark.core.record.DocumentRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.TestHistory;
@@ -9,6 +8,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.transport.RoleContext;
@@ -40,25 +40,26 @@ class SegmentLogTest {
     private final TestHistory history = new TestHistory(TOPOLOGY, 1, 1);
     private final FaultyDisk disk = new FaultyDisk(new SimulatedDisk());
 
-@Test
-void boundsTheDecodedSizeOfOneReadOfCompressibleBatches() {
-    SegmentLog written = openLog(disk, "16mb");
-    for (long seqNo = 1; seqNo <= 40; seqNo++) {
-        written.append(Batch.encodeRecords(List.of(new DocumentRecord.Put(seqNo, 1, "id", seqNo, new byte[1 << 20]))));
+    @Test
+    void boundsTheDecodedSizeOfOneReadOfCompressibleBatches() {
+        SegmentLog written = openLog(disk, "16mb");
+        for (long seqNo = 1; seqNo <= 40; seqNo++) {
+            written.append(
+                    Batch.encodeRecords(List.of(new DocumentRecord.Put(seqNo, 1, "id", seqNo, new byte[1 << 20]))));
+        }
+        syncLog(written);
+
+        assertReadsAtMostFiveBatchesAtOnce(written);
+        assertReadsAtMostFiveBatchesAtOnce(openLog(disk, "16mb"));
     }
-    syncLog(written);
 
-    assertReadsAtMostFiveBatchesAtOnce(written);
-    assertReadsAtMostFiveBatchesAtOnce(openLog(disk, "16mb"));
-}
-
-private void assertReadsAtMostFiveBatchesAtOnce(SegmentLog log) {
-    CompletableFuture<List<Long>> read = new CompletableFuture<>();
-    log.readBatches(0, Batch::lastSeqNo, read::complete);
-    simulation.runUntil(read::isDone, Duration.ofSeconds(1));
-    assertThat(read.join()).startsWith(1L).hasSizeLessThanOrEqualTo(5);
-    assertThat(readAll(log, 0)).hasSize(40);
-}
+    private void assertReadsAtMostFiveBatchesAtOnce(SegmentLog log) {
+        CompletableFuture<List<Long>> read = new CompletableFuture<>();
+        log.readBatches(0, Batch::lastSeqNo, read::complete);
+        simulation.runUntil(read::isDone, Duration.ofSeconds(1));
+        assertThat(read.join()).startsWith(1L).hasSizeLessThanOrEqualTo(5);
+        assertThat(readAll(log, 0)).hasSize(40);
+    }
 
     @Test
     void recoversHeadCatalogAndBatchesFromRealFiles(@TempDir Path directory) {

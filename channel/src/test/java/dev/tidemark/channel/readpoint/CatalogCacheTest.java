@@ -29,8 +29,12 @@ class CatalogCacheTest {
         Simulation simulation = new Simulation(1);
         SimulatedNetwork network = new SimulatedNetwork(simulation, TOPOLOGY);
         RoleContext relay = network.startRole("node", Role.RELAY, Settings.DEFAULTS);
-        relay.endpoint().onRequest(CatalogRequest.class, relay.loop(), (_, request) -> CompletableFuture.completedFuture(
-                new Catalog(request.seqNo(), History.EMPTY, TOPOLOGY, List.of(), Settings.DEFAULTS)));
+        relay.endpoint()
+                .onRequest(
+                        CatalogRequest.class,
+                        relay.loop(),
+                        (_, request) -> CompletableFuture.completedFuture(
+                                new Catalog(request.seqNo(), History.EMPTY, TOPOLOGY, List.of(), Settings.DEFAULTS)));
         CatalogCache cache = new CatalogCache(network.startRole("node", Role.INDEX, Settings.DEFAULTS));
         long pointCatalogSeqNo = 2;
         cache.fetchCatalog(1);

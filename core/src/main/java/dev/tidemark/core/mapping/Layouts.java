@@ -1,6 +1,5 @@
 package dev.tidemark.core.mapping;
 
-import org.apache.lucene.util.UnicodeUtil;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
@@ -9,6 +8,7 @@ import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;

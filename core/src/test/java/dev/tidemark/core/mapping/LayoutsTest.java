@@ -17,11 +17,13 @@ class LayoutsTest {
         return Layouts.parseLayout(Json.MAPPER.readTree(body.replace('\'', '"')), previous, Settings.DEFAULTS);
     }
 
-@Test
-void rejectsAnUnpairedSurrogate() {
-    assertThatThrownBy(() -> parseLayout("{'mappings': {'properties': {'k': {'type': 'keyword', 'null_value': '\\ud800'}}}}", null))
-        .isInstanceOf(ApiException.class).hasMessageContaining("unpaired surrogate");
-}
+    @Test
+    void rejectsAnUnpairedSurrogate() {
+        assertThatThrownBy(() -> parseLayout(
+                        "{'mappings': {'properties': {'k': {'type': 'keyword', 'null_value': '\\ud800'}}}}", null))
+                .isInstanceOf(ApiException.class)
+                .hasMessageContaining("unpaired surrogate");
+    }
 
     @Test
     void normalizesEverySpellingOfSettingsAndFieldNames() {

@@ -1,11 +1,11 @@
 package dev.tidemark.core.mapping;
 
-import dev.tidemark.core.ApiError;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord.Put;
@@ -128,18 +128,23 @@ class SchemaTest {
         assertThat(Json.MAPPER.readTree(source).isObject()).isTrue();
     }
 
-/** The reason quotes the first 200 characters of the problem, so one of the offsets splits a surrogate pair. */
-@Test
-void rejectsADocumentWithAnErrorThatCanBeSentToAnotherNode() {
-    for (String prefix : List.of("", "x", "\\ud800")) {
-        byte[] source = ("{\"long\": \"" + prefix + Character.toString(0x1F600).repeat(150) + "\"}").getBytes(StandardCharsets.UTF_8);
-        ApiError error = catchThrowableOfType(ApiException.class, () -> SCHEMA.validateSource("1", source, MAX_DEPTH)).toError();
+    /** The reason quotes the first 200 characters of the problem, so one of the offsets splits a surrogate pair. */
+    @Test
+    void rejectsADocumentWithAnErrorThatCanBeSentToAnotherNode() {
+        for (String prefix : List.of("", "x", "\\ud800")) {
+            byte[] source = ("{\"long\": \"" + prefix
+                            + Character.toString(0x1F600).repeat(150) + "\"}")
+                    .getBytes(StandardCharsets.UTF_8);
+            ApiError error = catchThrowableOfType(
+                            ApiException.class, () -> SCHEMA.validateSource("1", source, MAX_DEPTH))
+                    .toError();
 
-        byte[] encoded = Json.BINARY_MAPPER.writeValueAsBytes(error);
+            byte[] encoded = Json.BINARY_MAPPER.writeValueAsBytes(error);
 
-        assertThat(Json.BINARY_MAPPER.readValue(encoded, ApiError.class).reason()).contains("field [long]");
+            assertThat(Json.BINARY_MAPPER.readValue(encoded, ApiError.class).reason())
+                    .contains("field [long]");
+        }
     }
-}
 
     @Test
     void rejectsSourcesThatAResponseCouldNotEmbed() {

@@ -166,7 +166,8 @@ final class HttpExchange {
         }
         RequestBudget.Reservation share = admitted.reservation();
         result.whenComplete((value, failure) -> {
-            RestResponse plain = reserveResponse(share, failure == null ? value : RestResponse.ofError(RestResponse.toApiException(failure)));
+            RestResponse plain = reserveResponse(
+                    share, failure == null ? value : RestResponse.ofError(RestResponse.toApiException(failure)));
             if (format.changesBody(plain)) {
                 CompletableFuture.supplyAsync(() -> format.formatResponse(plain), environment.workers())
                         .exceptionally(formatFailure -> plain)

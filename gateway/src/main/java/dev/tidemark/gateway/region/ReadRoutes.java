@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints that search and get documents. {@link ReadOperations} checks their parameters and bodies. */
 public final class ReadRoutes {
-    
 
     private interface BodyRead {
         CompletableFuture<ReadResponse> executeRead(

@@ -51,7 +51,13 @@ class HttpServerTest {
                 RestResponse.ofJson(200, Json.MAPPER.getNodeFactory().stringNode(request.getPathVariable("{id}"))));
         List<Route> routes = List.of(
                 Route.of("POST /_echo", Access.READ, Set.of(), echoBody).withBody(),
-Route.of("POST /_parse", Access.READ, Set.of(), request -> CompletableFuture.completedFuture(RestResponse.ofJson(200, request.parseBodyObject()))).withBody(),
+                Route.of(
+                                "POST /_parse",
+                                Access.READ,
+                                Set.of(),
+                                request -> CompletableFuture.completedFuture(
+                                        RestResponse.ofJson(200, request.parseBodyObject())))
+                        .withBody(),
                 Route.of("GET|HEAD /{index}/_doc/{id}", Access.READ, Set.of("known"), echoId),
                 Route.of("POST /_read", Access.READ, Set.of(), hold).withBody(),
                 Route.of("POST /_write", Access.WRITE, Set.of(), hold));
@@ -123,31 +129,42 @@ Route.of("POST /_parse", Access.READ, Set.of(), request -> CompletableFuture.com
                 .isEqualTo(expected);
     }
 
-@Test
-void refusesTheResponseOfAReadThatExceedsTheBudgetButNotOfAWrite() throws Exception {
-    startServer(Map.of("http.memory_ratio", String.format(Locale.ROOT, "%.9f", 1e6 / Runtime.getRuntime().maxMemory())));
-    RestResponse largeResponse = createResponse("1".repeat(600_000));
-    connection.sendText(formatHead("POST /_read", 0).repeat(3));
-    List<CompletableFuture<RestResponse>> reads = List.of(heldResponses.take(), heldResponses.take(), heldResponses.take());
-    await().until(() -> reads.getLast().getNumberOfDependents() > 0);
-    reads.get(1).complete(largeResponse);
-    reads.get(2).complete(largeResponse);
-    reads.get(0).complete(createResponse("{}"));
-    for (int expectedStatus : List.of(200, 200, 429)) {
-        assertThat(connection.readResponse().status()).isEqualTo(expectedStatus);
+    @Test
+    void refusesTheResponseOfAReadThatExceedsTheBudgetButNotOfAWrite() throws Exception {
+        startServer(Map.of(
+                "http.memory_ratio",
+                String.format(Locale.ROOT, "%.9f", 1e6 / Runtime.getRuntime().maxMemory())));
+        RestResponse largeResponse = createResponse("1".repeat(600_000));
+        connection.sendText(formatHead("POST /_read", 0).repeat(3));
+        List<CompletableFuture<RestResponse>> reads =
+                List.of(heldResponses.take(), heldResponses.take(), heldResponses.take());
+        await().until(() -> reads.getLast().getNumberOfDependents() > 0);
+        reads.get(1).complete(largeResponse);
+        reads.get(2).complete(largeResponse);
+        reads.get(0).complete(createResponse("{}"));
+        for (int expectedStatus : List.of(200, 200, 429)) {
+            assertThat(connection.readResponse().status()).isEqualTo(expectedStatus);
+        }
+
+        connection.sendRequest("POST /_write", "");
+        heldResponses.take().complete(createResponse("1".repeat(2_000_000)));
+        assertThat(connection.readResponse().status()).isEqualTo(200);
     }
 
-    connection.sendRequest("POST /_write", "");
-    heldResponses.take().complete(createResponse("1".repeat(2_000_000)));
-    assertThat(connection.readResponse().status()).isEqualTo(200);
-}
-
-@Test
-void chargesABodyForTheNodesOfItsTree() throws IOException {
-    startServer(Map.of("http.memory_ratio", String.format(Locale.ROOT, "%.9f", 1e6 / Runtime.getRuntime().maxMemory())));
-    assertThat(connection.execute("POST /_parse", "{\"a\":\"" + "x".repeat(45_000) + "\"}").status()).isEqualTo(200);
-    assertThat(connection.execute("POST /_parse", "{\"a\":[" + "{},".repeat(15_000) + "1]}").status()).isEqualTo(413);
-}
+    @Test
+    void chargesABodyForTheNodesOfItsTree() throws IOException {
+        startServer(Map.of(
+                "http.memory_ratio",
+                String.format(Locale.ROOT, "%.9f", 1e6 / Runtime.getRuntime().maxMemory())));
+        assertThat(connection
+                        .execute("POST /_parse", "{\"a\":\"" + "x".repeat(45_000) + "\"}")
+                        .status())
+                .isEqualTo(200);
+        assertThat(connection
+                        .execute("POST /_parse", "{\"a\":[" + "{},".repeat(15_000) + "1]}")
+                        .status())
+                .isEqualTo(413);
+    }
 
     @Test
     void indentsWithoutChangingNumbers() throws IOException {

@@ -57,7 +57,7 @@ final class FollowerAppender extends GrpcLogAppender {
     @Override
     protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
         if (replyNextIndex <= getFollower().getMatchIndex()) {
-            // This is the only setter that lowers the match index.
+            // This is the only setter that lowers the match index. It also disables Ratis's check of the next request.
             getFollower().setSnapshotIndex(replyNextIndex - 1);
         }
         return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
@@ -96,6 +96,16 @@ final class FollowerAppender extends GrpcLogAppender {
             sentCommitIndex = getRaftLog().getLastCommittedIndex();
             request = super.newAppendEntriesRequest(callId, true);
         }
-        return request;
+        return request == null || isConsecutive(request) ? request : null;
+    }
+
+    /**
+     * Ratis reads the next index twice, for the previous entry and for the first one, and a reply can change it in
+     * between. The follower would fail such a request and restart its server, so the next round builds another.
+     */
+    static boolean isConsecutive(AppendEntriesRequestProto request) {
+        return request.getEntriesCount() == 0
+                || request.getEntries(0).getIndex()
+                        == (request.hasPreviousLog() ? request.getPreviousLog().getIndex() + 1 : 0);
     }
 }
