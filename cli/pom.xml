@@ -48,6 +48,9 @@
           <forkCount>${it.fork.count}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <systemPropertyVariables>
+            <tidemark.tarball>${project.build.directory}/tidemark-${project.version}.tar.gz</tidemark.tarball>
+          </systemPropertyVariables>
           <environmentVariables>
             <TIDEMARK_SKIP_BUILD>1</TIDEMARK_SKIP_BUILD>
           </environmentVariables>
@@ -97,4 +100,45 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Builds the tarball. It comes after the package phase, which bin/tidemark runs at every change of the sources. -->
+    <profile>
+      <id>dist</id>
+      <activation>
+        <property>
+          <name>!it.test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-assembly-plugin</artifactId>
+            <version>3.8.0</version>
+            <executions>
+              <execution>
+                <phase>pre-integration-test</phase>
+                <goals>
+                  <goal>single</goal>
+                </goals>
+                <configuration>
+                  <finalName>tidemark-${project.version}</finalName>
+                  <appendAssemblyId>false</appendAssemblyId>
+                  <attach>false</attach>
+                  <tarLongFileMode>posix</tarLongFileMode>
+                  <overrideUid>0</overrideUid>
+                  <overrideGid>0</overrideGid>
+                  <overrideUserName>root</overrideUserName>
+                  <overrideGroupName>root</overrideGroupName>
+                  <descriptors>
+                    <descriptor>src/dist/assembly.xml</descriptor>
+                  </descriptors>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import javax.net.SocketFactory;
 import tools.jackson.databind.JsonNode;
 
 /** An HTTP connection on which a test controls every byte. */
@@ -30,7 +31,11 @@ public final class RawConnection implements AutoCloseable {
     private final InputStream input;
 
     public RawConnection(int port) throws IOException {
-        socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        this(SocketFactory.getDefault(), port);
+    }
+
+    public RawConnection(SocketFactory sockets, int port) throws IOException {
+        socket = sockets.createSocket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(30_000);
         input = new BufferedInputStream(socket.getInputStream());
     }
@@ -67,7 +72,10 @@ public final class RawConnection implements AutoCloseable {
         int status = Integer.parseInt(readLine().substring(9, 12));
         Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         for (String line = readLine(); !line.isEmpty(); line = readLine()) {
-            headers.put(line.substring(0, line.indexOf(':')), line.substring(line.indexOf(':') + 2));
+            headers.merge(
+                    line.substring(0, line.indexOf(':')),
+                    line.substring(line.indexOf(':') + 2),
+                    (first, second) -> first + ", " + second);
         }
         int length = hasBody ? Integer.parseInt(headers.getOrDefault("Content-Length", "0")) : 0;
         return new Response(status, headers, input.readNBytes(length));

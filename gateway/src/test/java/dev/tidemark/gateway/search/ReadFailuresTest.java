@@ -122,6 +122,22 @@ class ReadFailuresTest {
     }
 
     @Test
+    void stopsARunningSearchThatIsCancelled() {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        AtomicInteger searcherUseCount = new AtomicInteger();
+        fixture.searcherHook = () -> {
+            searcherUseCount.incrementAndGet();
+            release.join();
+        };
+        CompletableFuture<ReadResponse> running = fixture.startSearch("{}");
+        await().until(() -> searcherUseCount.get() == 1);
+        running.cancel(false);
+        release.complete(null);
+        await().until(() -> fixture.openViewCount.get() == 0);
+        assertThat(searcherUseCount).hasValue(1);
+    }
+
+    @Test
     void failsTheReplicaAfterAReadError() {
         fixture.searcherHook = () -> {
             throw new UncheckedIOException(new IOException("bad sector in _0.dvd"));
