@@ -68,3 +68,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The data directory of node {{ $labels.instance }} has less than 10% free."
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_tls_certificate_remaining_seconds < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of node {{ $labels.instance }} expires within 60 days. Run 'tidemark init --renew'."

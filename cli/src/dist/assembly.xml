@@ -21,6 +21,7 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
+        <include>examples/prometheus/**</include>
       </includes>
     </fileSet>
     <fileSet>

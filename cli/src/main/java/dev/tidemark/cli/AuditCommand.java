@@ -3,7 +3,6 @@ package dev.tidemark.cli;
 import dev.tidemark.rig.audit.Audit;
 import dev.tidemark.rig.audit.AuditOptions;
 import dev.tidemark.rig.audit.Findings;
-import dev.tidemark.rig.client.Credentials;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,8 +29,7 @@ final class AuditCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Findings findings =
-                new Audit(options, Credentials.NONE, spec.commandLine().getOut()).runAudit();
+        Findings findings = new Audit(options, spec.commandLine().getOut()).runAudit();
         return findings.listViolatedTallies().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 }

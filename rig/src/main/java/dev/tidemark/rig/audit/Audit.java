@@ -30,13 +30,13 @@ public final class Audit {
     private static final String OWN_CLUSTER_RETENTION = "512kb";
 
     private final AuditOptions options;
-    private final Credentials credentials;
+
     private final PrintWriter output;
 
-    public Audit(AuditOptions options, Credentials credentials, PrintWriter output) {
+    public Audit(AuditOptions options, PrintWriter output) {
         options.validateOptions();
         this.options = options;
-        this.credentials = credentials;
+
         this.output = output;
     }
 
@@ -87,6 +87,8 @@ public final class Audit {
     private Findings auditGateways(List<URI> urls, @Nullable LocalCluster cluster, Duration staleAfter, Path directory)
             throws IOException, InterruptedException {
         History history;
+        Credentials credentials = options.credentialOptions.loadCredentials(
+                cluster == null ? Credentials.NONE : LocalCluster.loadCredentials(cluster.getDirectory()));
         try (RestClient client = new RestClient(2, credentials);
                 AuditSession session = new AuditSession(client, urls, options)) {
             // The wall clock only relates this output to the nodes' logs.

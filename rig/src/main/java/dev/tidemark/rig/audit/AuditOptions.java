@@ -1,5 +1,6 @@
 package dev.tidemark.rig.audit;
 
+import dev.tidemark.rig.client.CredentialOptions;
 import dev.tidemark.rig.local.LocalClusterOptions;
 import java.net.URI;
 import java.nio.file.Path;
@@ -33,6 +34,9 @@ public final class AuditOptions {
     @Option(names = "--endpoints", paramLabel = "FILE", description = "Like --url, for the gateways of endpoints.json.")
     @Nullable
     Path endpointsFile;
+
+    @Mixin
+    CredentialOptions credentialOptions = new CredentialOptions();
 
     @Option(names = "--check", paramLabel = "FILE", description = "Checks a saved history, and uses no cluster.")
     @Nullable

@@ -10,6 +10,7 @@ import dev.tidemark.transport.TransportSettings;
 import dev.tidemark.transport.netty.NettyTransport.Identity;
 import dev.tidemark.transport.tls.NodeCertificate;
 import dev.tidemark.transport.tls.SecurityDirectory;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -68,9 +69,15 @@ final class Connections {
         this.limits = limits;
         this.listener = listener;
         this.metrics = metrics;
-        tls = NodeCertificate.loadCertificate(settings, identity.node().name())
-                .map(TransportTls::new)
-                .orElse(null);
+        Optional<NodeCertificate> certificate =
+                NodeCertificate.loadCertificate(settings, identity.node().name());
+        tls = certificate.map(TransportTls::new).orElse(null);
+        Gauge.builder(
+                        "tidemark.tls.certificate.remaining.seconds",
+                        () -> certificate
+                                .map(NodeCertificate::getRemainingSeconds)
+                                .orElse(Double.POSITIVE_INFINITY))
+                .register(metrics);
         wanConnectionCount = settings.get(TransportSettings.WAN_CONNECTION_COUNT);
         timerScale = settings.get(CoreSettings.TIMER_SCALE);
         heartbeatTimeout = settings.get(TransportSettings.HEARTBEAT_TIMEOUT);

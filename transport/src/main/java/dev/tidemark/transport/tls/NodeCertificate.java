@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +65,12 @@ public record NodeCertificate(X509Certificate certificate, PrivateKey privateKey
 
     public static String getPeerName(SSLSession session) throws SSLPeerUnverifiedException {
         return getCommonName((X509Certificate) session.getPeerCertificates()[0]);
+    }
+
+    public double getRemainingSeconds() {
+        return (double)
+                Duration.between(Instant.now(), certificate.getNotAfter().toInstant())
+                        .toSeconds();
     }
 
     public SslContext createAcceptorContext() {
