@@ -30,6 +30,7 @@ public final class FlowControl {
     private final double initialRate;
     private final long startNanos;
     private final Map<String, RegionRateLimit> regionLimits = new LinkedHashMap<>();
+    private final Map<String, SlowCopyLimit> slowCopyLimits = new LinkedHashMap<>();
     private double availableCost;
     private double refillTime;
     private double averageRateLimit = Double.POSITIVE_INFINITY;
@@ -56,23 +57,18 @@ public final class FlowControl {
      *
      * @param receivedSeqNo the position that its link has delivered
      * @param appliedSeqNo the position that every one of its live shards has applied
+     * @param slowestSeqNo the position that every live copy of those shards has applied
      */
-    public void updateRegion(String region, long receivedSeqNo, long appliedSeqNo) {
-        long nanoTime = loop.getNanoTime();
-        long drainedSeqNo = Math.min(receivedSeqNo, appliedSeqNo);
-        double drainedCost = timeline.getTotalCost(drainedSeqNo);
-        RegionRateLimit.Progress progress = new RegionRateLimit.Progress(
-                getTime(),
-                drainedCost,
-                timeline.getTotalCost(Long.MAX_VALUE) - drainedCost,
-                timeline.getBacklogAgeNanos(drainedSeqNo, nanoTime) / NANOS_PER_SECOND,
-                timeline.getBacklogAgeNanos(receivedSeqNo - 1, nanoTime) / NANOS_PER_SECOND);
+    public void updateRegion(String region, long receivedSeqNo, long appliedSeqNo, long slowestSeqNo) {
+        slowCopyLimits
+                .computeIfAbsent(region, _ -> new SlowCopyLimit(silenceTimeout))
+                .updateProgress(measureProgress(receivedSeqNo, slowestSeqNo));
         regionLimits
                 .computeIfAbsent(
                         region,
                         _ -> new RegionRateLimit(
                                 tickInterval, silenceTimeout, UNMEASURED_CAPACITY_RATIO * minimumRate, initialRate))
-                .updateProgress(progress);
+                .updateProgress(measureProgress(receivedSeqNo, appliedSeqNo));
         refillBudget();
     }
 
@@ -103,11 +99,26 @@ public final class FlowControl {
         availableCost -= cost;
     }
 
+    private RegionRateLimit.Progress measureProgress(long receivedSeqNo, long appliedSeqNo) {
+        long nanoTime = loop.getNanoTime();
+        long drainedSeqNo = Math.min(receivedSeqNo, appliedSeqNo);
+        double drainedCost = timeline.getTotalCost(drainedSeqNo);
+        return new RegionRateLimit.Progress(
+                getTime(),
+                drainedCost,
+                timeline.getTotalCost(Long.MAX_VALUE) - drainedCost,
+                timeline.getBacklogAgeNanos(drainedSeqNo, nanoTime) / NANOS_PER_SECOND,
+                timeline.getBacklogAgeNanos(receivedSeqNo - 1, nanoTime) / NANOS_PER_SECOND);
+    }
+
     private void refillBudget() {
         double time = getTime();
         double limit = Double.POSITIVE_INFINITY;
         for (RegionRateLimit regionLimit : regionLimits.values()) {
             limit = Math.min(limit, regionLimit.getLimit(time));
+        }
+        for (SlowCopyLimit copyLimit : slowCopyLimits.values()) {
+            limit = Math.min(limit, copyLimit.getLimit(time));
         }
         double rate = Math.max(limit, minimumRate);
         availableCost = Double.isInfinite(rate)

@@ -83,7 +83,11 @@ final class Leader {
         if (status.link().historyMismatch() || status.link().receivedSeqNo() > proposer.getAppendedSeqNo()) {
             return;
         }
-        flowControl.updateRegion(region, regions.getReceivedSeqNo(region), regions.getAppliedSeqNo(region, catalog));
+        flowControl.updateRegion(
+                region,
+                regions.getReceivedSeqNo(region),
+                regions.getAppliedSeqNo(region, catalog),
+                regions.getSlowestSeqNo(region, catalog));
         Catalog next = rebuilds.evaluateReport(status, catalogService.createEditor());
         if (next.seqNo() != catalog.seqNo()) {
             catalogService.changeCatalog(_ -> next);

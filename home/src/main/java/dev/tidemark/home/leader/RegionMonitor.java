@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The latest report of every relay in this term, combined by region. Confined to the term's event loop. */
@@ -26,6 +27,8 @@ final class RegionMonitor {
     private static final long MAX_LIVE_LAG_MS = 3_000;
 
     private record Report(RegionStatus status, long nanoTime) {}
+
+    private record ReplicaId(String node, ShardId shard) {}
 
     private final EventLoop loop;
     private final long startNanos;
@@ -81,6 +84,23 @@ final class RegionMonitor {
         return collectShardPositions(region, catalog).values().stream()
                 .filter(seqNo -> seqNo >= 0)
                 .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /** Returns the position of the slowest replica of a serving shard that is open and follows the stream. */
+    long getSlowestSeqNo(String region, Catalog catalog) {
+        Set<ShardId> servingShards = collectShardPositions(region, catalog).keySet();
+        Map<ReplicaId, Long> positions = new HashMap<>();
+        for (Report report : listUsableReports(region, recentReportAge)) {
+            report.status()
+                    .replicas()
+                    .forEach((node, replicas) -> replicas.stream()
+                            .filter(replica -> replica.state() == ReplicaStatus.State.FOLLOWING
+                                    && replica.appliedSeqNo() > 0
+                                    && servingShards.contains(replica.shard()))
+                            .forEach(replica -> positions.merge(
+                                    new ReplicaId(node, replica.shard()), replica.appliedSeqNo(), Math::max)));
+        }
+        return positions.values().stream().reduce(Long.MAX_VALUE, Math::min);
     }
 
     RegionReplication describeRegion(String region, Catalog catalog) {
