@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 
 /** Follows the regions' progress on target generations, and derives cutovers and failures. Confined to the loop. */
 final class RebuildMonitor {
@@ -66,12 +67,13 @@ final class RebuildMonitor {
             if (index.rebuild() == null) {
                 continue;
             }
-            Map<ShardId, Map<String, ReplicaStatus>> replicas = collectTargetReplicas(status, index);
+            Map<ShardId, Map<String, ReplicaStatus>> replicas =
+                    collectReplicas(status, index, index.getTargetGeneration());
             Build build = builds.computeIfAbsent(
                     new BuildId(index.getTargetGeneration().beginSeqNo(), status.region()), _ -> new Build());
             boolean building = CatalogEditor.listBuildingRegions(index).contains(status.region());
             if (building || !build.observed) {
-                updateProgress(build, replicas);
+                updateProgress(build, replicas, building ? countActiveDocuments(status, index) : 0);
             }
             if (!building) {
                 continue;
@@ -131,20 +133,15 @@ final class RebuildMonitor {
         return new RegionProgress(State.BUILDING, build.documentsDone, build.documentsTotal, etaMs);
     }
 
-    private void updateProgress(Build build, Map<ShardId, Map<String, ReplicaStatus>> replicas) {
+    /** The replicas' own total lacks each shard that has no chunk yet, so {@code activeDocumentCount} bounds it. */
+    private void updateProgress(
+            Build build, Map<ShardId, Map<String, ReplicaStatus>> replicas, long activeDocumentCount) {
+        build.documentsTotal = Math.max(build.documentsTotal, activeDocumentCount);
         if (replicas.isEmpty()) {
             return;
         }
-        long documentsDone = 0;
-        long documentsTotal = 0;
-        for (Map<String, ReplicaStatus> copies : replicas.values()) {
-            documentsDone += copies.values().stream()
-                    .mapToLong(ReplicaStatus::documentsDone)
-                    .reduce(0, Math::max);
-            documentsTotal += copies.values().stream()
-                    .mapToLong(ReplicaStatus::documentsTotal)
-                    .reduce(0, Math::max);
-        }
+        long documentsDone = sumShardMaximums(replicas, ReplicaStatus::documentsDone);
+        long documentsTotal = Math.max(activeDocumentCount, sumShardMaximums(replicas, ReplicaStatus::documentsTotal));
         if (!build.observed || documentsDone <= build.firstDocumentsDone) {
             build.firstDocumentsDone = documentsDone;
             build.firstProgressNanos = loop.getNanoTime();
@@ -152,6 +149,19 @@ final class RebuildMonitor {
         build.observed = true;
         build.documentsDone = documentsDone;
         build.documentsTotal = Math.max(documentsTotal, documentsDone);
+    }
+
+    private static long countActiveDocuments(RegionStatus status, IndexMetadata index) {
+        return sumShardMaximums(
+                collectReplicas(status, index, index.getActiveGeneration(status.region())),
+                ReplicaStatus::documentsDone);
+    }
+
+    private static long sumShardMaximums(
+            Map<ShardId, Map<String, ReplicaStatus>> replicas, ToLongFunction<ReplicaStatus> counter) {
+        return replicas.values().stream()
+                .mapToLong(copies -> copies.values().stream().mapToLong(counter).reduce(0, Math::max))
+                .sum();
     }
 
     private void updateReadiness(
@@ -193,14 +203,13 @@ final class RebuildMonitor {
                 .min(Comparator.naturalOrder());
     }
 
-    /** Returns the reported replicas of the index's target generation, by shard and node. */
-    private static Map<ShardId, Map<String, ReplicaStatus>> collectTargetReplicas(
-            RegionStatus status, IndexMetadata index) {
-        int generation = index.getTargetGeneration().number();
+    /** Returns the reported replicas of {@code generation}, by shard and node. */
+    private static Map<ShardId, Map<String, ReplicaStatus>> collectReplicas(
+            RegionStatus status, IndexMetadata index, Generation generation) {
         Map<ShardId, Map<String, ReplicaStatus>> replicas = new HashMap<>();
         status.replicas().forEach((node, nodeReplicas) -> {
             for (ReplicaStatus replica : nodeReplicas) {
-                if (replica.shard().indexId() == index.id() && replica.shard().generation() == generation) {
+                if (replica.shard().indexId() == index.id() && replica.shard().generation() == generation.number()) {
                     replicas.computeIfAbsent(replica.shard(), _ -> new HashMap<>())
                             .put(node, replica);
                 }
