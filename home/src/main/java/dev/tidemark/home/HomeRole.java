@@ -75,7 +75,7 @@ public final class HomeRole implements AutoCloseable {
         verifyService = new HomeVerifyService(context.endpoint(), store);
         stateMachine = new HomeStateMachine(context, store, channel, timeline, new TermForwarder());
         context.endpoint().onRequest(ReadinessProbe.class, context.loop(), (_, _) -> {
-            boolean recovered = !store.isCorrupt()
+            boolean recovered = store.isUsable()
                     && findLog().filter(ReplicatedLog::isRecovered).isPresent();
             return CompletableFuture.completedFuture(new ReadinessProbe.Readiness(recovered));
         });

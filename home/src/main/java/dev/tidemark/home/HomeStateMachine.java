@@ -123,7 +123,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     @Override
     public void onLeadershipGained(long term) {
         writer.awaitWritten();
-        if (!store.isCorrupt()) {
+        if (store.isUsable()) {
             leading = true;
             channel.setLeader(true);
             termListener.onTermStarted(term, applied);
@@ -150,6 +150,18 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     @Override
     public void clearState() {
         replaceState(null);
+    }
+
+    @Override
+    public Optional<String> findIoError() {
+        return store.findIoError();
+    }
+
+    @Override
+    public void reopenState() {
+        writer.awaitWritten();
+        store.reopenDatabase();
+        applied = adoptStoreState();
     }
 
     private void replaceState(@Nullable Path checkpointDirectory) {

@@ -96,7 +96,11 @@ final class LogStorage {
     void prepareLog(Group group, LogPosition durablePosition) throws IOException {
         Path segmentDirectory = Files.createDirectories(getSegmentDirectory(group));
         Path metadataFile = segmentDirectory.resolve("raft-meta");
-        if (Files.exists(metadataFile) || !listSegments(group).isEmpty()) {
+        // On a full disk, Ratis replaces its term file with an empty one. That is no worse than an old term and vote.
+        boolean metadataAbsent = Files.exists(metadataFile)
+                ? Files.size(metadataFile) == 0
+                : listSegments(group).isEmpty();
+        if (!metadataAbsent) {
             verifyMetadata(metadataFile);
         } else {
             // Ratis formats only an empty directory, and would delete the configuration that is restored below.

@@ -148,6 +148,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
         stopRecovery();
         stopServer();
         recovered = false;
+        // A state that cannot be opened has no durable position, against which the log would look corrupt.
+        driver.maybeReopenState();
         MemberIdentity identity = loadIdentity();
         if (identity.group() == null) {
             emptyIdentity = identity;
@@ -216,7 +218,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         if (current == null) {
             return;
         }
-        Optional<String> failure = current.findFailure();
+        Optional<String> failure = current.findFailure().or(driver::findIoError);
         if (failure.isPresent()) {
             throw new IOException(failure.get());
         }

@@ -1,11 +1,12 @@
 package dev.tidemark.home.consensus;
 
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * The state that a {@link ReplicatedLog} replicates.
  *
- * <p>The log serializes all calls, with a happens-before edge between them, except for the three methods marked
+ * <p>The log serializes all calls, with a happens-before edge between them, except for the methods marked
  * concurrent. An exception from {@link #applyEntry} or a leadership callback goes to the default uncaught exception
  * handler, and no further entry is applied.
  */
@@ -49,4 +50,15 @@ public interface ReplicatedStateMachine {
      * before this node joins a running group as a new member.
      */
     void clearState();
+
+    /** Returns the I/O error that keeps the state from storing entries. Concurrent and non-blocking. */
+    default Optional<String> findIoError() {
+        return Optional.empty();
+    }
+
+    /**
+     * Returns to the durable state after {@link #findIoError}, or throws {@link java.io.UncheckedIOException} if the
+     * error remains. The log then replays from {@link #getDurablePosition}.
+     */
+    default void reopenState() {}
 }

@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus;
 
 import io.micrometer.core.instrument.Timer;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +119,17 @@ final class StateMachineDriver {
             suspended = false;
             lastLedTerm = 0;
         });
+    }
+
+    Optional<String> findIoError() {
+        return stateMachine.findIoError();
+    }
+
+    /** Reopens the state if it has had an I/O error. No server may be running. */
+    void maybeReopenState() {
+        if (findIoError().isPresent()) {
+            replaceState(stateMachine::reopenState);
+        }
     }
 
     void installCheckpoint(Path directory) {

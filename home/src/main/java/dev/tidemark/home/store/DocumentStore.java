@@ -16,6 +16,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -26,8 +27,8 @@ import org.rocksdb.Status;
  * The documents and tombstones of every index, with the state of the log that they reflect.
  *
  * <p>The database is the subdirectory with the highest number, so that one rename replaces it atomically. Once a
- * corruption has been found, every operation fails with status 503 until the state is replaced. Any other I/O error is
- * an {@link UncheckedIOException}. Thread-safe, but calls that change the state must not overlap each other.
+ * corruption has been found, every operation fails with status 503 until the state is replaced. Any other I/O error has
+ * the same effect until {@link #reopenDatabase}. Thread-safe, but calls that change the state must not overlap each other.
  */
 public final class DocumentStore implements DocumentReader, AutoCloseable {
     private interface DatabaseOperation<T> {
@@ -45,6 +46,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     private @Nullable Database database;
     private long databaseNumber;
+    private volatile @Nullable String ioError;
     private volatile AppliedState state;
     private volatile LogPosition durablePosition = LogPosition.NONE;
 
@@ -84,8 +86,13 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         return durablePosition;
     }
 
-    public boolean isCorrupt() {
-        return corrupt.get();
+    public boolean isUsable() {
+        return !corrupt.get() && ioError == null;
+    }
+
+    /** Returns the I/O error, other than a corruption, that has made the store unusable. */
+    public Optional<String> findIoError() {
+        return Optional.ofNullable(corrupt.get() ? null : ioError);
     }
 
     @Override
@@ -141,16 +148,31 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     /** Replaces the state durably with the checkpoint, which is moved, or with the empty state if that is null. */
     public void replaceState(@Nullable Path checkpointDirectory) {
-        lock.writeLock().lock();
-        try {
-            closeDatabase();
+        reopenAfter(() -> {
             databaseNumber++;
             if (checkpointDirectory != null) {
                 Files.move(checkpointDirectory, getDatabaseDirectory(), StandardCopyOption.ATOMIC_MOVE);
             }
+        });
+    }
+
+    /** Returns to the durable state, as a restart would. Throws {@link UncheckedIOException} while the disk fails. */
+    public void reopenDatabase() {
+        reopenAfter(() -> {});
+    }
+
+    private void reopenAfter(IORunnable change) {
+        lock.writeLock().lock();
+        try {
+            ioError = "the document store " + directory + " is closed";
+            closeDatabase();
+            change.run();
             openDatabase();
+            if (ioError != null) {
+                throw new IOException(ioError);
+            }
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot replace the document store " + directory + ": " + e, e);
+            throw new UncheckedIOException("cannot open the document store " + directory + ": " + e, e);
         } finally {
             lock.writeLock().unlock();
         }
@@ -168,6 +190,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         state = emptyState;
         durablePosition = LogPosition.NONE;
         corrupt.set(false);
+        ioError = null;
         try (ReadOptions readOptions = new ReadOptions()) {
             database = new Database(getDatabaseDirectory(), options);
             state = database.readState(readOptions).orElse(emptyState);
@@ -193,7 +216,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     private <T> T useDatabase(DatabaseOperation<T> operation) {
         lock.readLock().lock();
         try {
-            if (database != null && !corrupt.get()) {
+            if (database != null && isUsable()) {
                 return operation.applyTo(database);
             }
         } catch (RocksDBException e) {
@@ -201,19 +224,16 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         } finally {
             lock.readLock().unlock();
         }
-        throw ApiException.unavailable("the document store of this log node is corrupt or closed");
+        throw ApiException.unavailable("the document store of this log node has failed or is closed");
     }
 
-    /** Returns normally only for a corruption or a missing file, which a peer's checkpoint repairs. */
+    /** A missing file counts as a corruption, which a peer's checkpoint repairs. */
     private void reportFailure(RocksDBException failure) {
         String detail = String.valueOf(failure.getMessage());
         Status status = failure.getStatus();
         if ((status == null || status.getCode() != Status.Code.Corruption) && !detail.contains("No such file")) {
-            throw new UncheckedIOException(
-                    "I/O error in the document store " + getDatabaseDirectory() + ": " + detail,
-                    new IOException(failure));
-        }
-        if (corrupt.compareAndSet(false, true)) {
+            ioError = "I/O error in the document store " + getDatabaseDirectory() + ": " + detail;
+        } else if (corrupt.compareAndSet(false, true)) {
             corruptionListener.accept("corrupt document store " + getDatabaseDirectory() + ": " + detail);
         }
     }

@@ -41,7 +41,7 @@ public final class StoreScrubber implements AutoCloseable {
             try {
                 step.run();
             } catch (ApiException _) {
-                // The store has reported the corruption, and a peer's state will replace it.
+                // The store has failed, and will be reopened or replaced.
                 scheduleStep(interval, this::startPass);
             }
         });

@@ -27,7 +27,7 @@ public final class StoreWriter implements AutoCloseable {
 
     public StoreWriter(DocumentStore store) {
         this.store = store;
-        loop.schedulePeriodically(MAINTENANCE_INTERVAL, () -> runUnlessCorrupt(this::maintainDurablePosition));
+        loop.schedulePeriodically(MAINTENANCE_INTERVAL, () -> runIfUsable(this::maintainDurablePosition));
     }
 
     /** Queues {@code update}, and blocks while the queue is full. */
@@ -37,7 +37,7 @@ public final class StoreWriter implements AutoCloseable {
         loop.execute(this::writeQueuedUpdates);
     }
 
-    /** Blocks until every submitted update has been written, or dropped because the store is corrupt. */
+    /** Blocks until every submitted update has been written, or dropped because the store has failed. */
     public void awaitWritten() {
         queueCapacity.acquireUninterruptibly(MAX_QUEUED_BYTES);
         queueCapacity.release(MAX_QUEUED_BYTES);
@@ -52,7 +52,7 @@ public final class StoreWriter implements AutoCloseable {
         List<StoreUpdate> updates = new ArrayList<>();
         if (queue.drainTo(updates, MAX_UPDATES_PER_WRITE) > 0) {
             try {
-                runUnlessCorrupt(() -> store.writeUpdates(updates));
+                runIfUsable(() -> store.writeUpdates(updates));
             } finally {
                 updates.forEach(update -> queueCapacity.release(getQueuedBytes(update)));
             }
@@ -61,16 +61,16 @@ public final class StoreWriter implements AutoCloseable {
 
     private void maintainDurablePosition() {
         if (flushRequested.getAndSet(false)) {
-            loop.execute(() -> runUnlessCorrupt(store::startFlush));
+            loop.execute(() -> runIfUsable(store::startFlush));
         }
         store.refreshDurablePosition();
     }
 
-    private static void runUnlessCorrupt(Runnable operation) {
+    private static void runIfUsable(Runnable operation) {
         try {
             operation.run();
         } catch (ApiException _) {
-            // The store has reported the corruption, and stays unusable until a peer's state replaces it.
+            // The store stays unusable until it is reopened or replaced. The log then replays the dropped updates.
         }
     }
 

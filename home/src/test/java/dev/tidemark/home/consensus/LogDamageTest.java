@@ -49,6 +49,24 @@ class LogDamageTest {
     }
 
     @Test
+    void survivesATermFileEmptiedByAFullDiskOnEveryNode(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(100, 600);
+            cluster.stopNode(cluster.awaitLeader().name());
+            cluster.startAll();
+            cluster.assertConverged();
+            cluster.killAll();
+            for (String name : cluster.getTopology().listLogNodes()) {
+                Files.write(cluster.listLogFiles(name, "raft-meta").getFirst(), new byte[0]);
+            }
+            cluster.startAll();
+            cluster.writeValues(10, 600);
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
     void survivesATornLastWriteOnEveryNode(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
             cluster.startAll();

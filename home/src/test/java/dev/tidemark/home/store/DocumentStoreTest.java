@@ -176,7 +176,7 @@ class DocumentStoreTest {
         store.replaceState(null);
         store.close();
         store = openStore("store");
-        assertThat(store.isCorrupt()).isFalse();
+        assertThat(store.isUsable()).isTrue();
         assertThat(store.getState()).isEqualTo(AppliedState.createEmpty(TOPOLOGY));
     }
 
