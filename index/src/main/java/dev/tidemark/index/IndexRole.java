@@ -3,7 +3,6 @@ package dev.tidemark.index;
 import dev.tidemark.channel.RelayChannelClient;
 import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
-import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.ThreadPriority;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
@@ -22,13 +21,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.apache.lucene.search.IndexSearcher;
 
 /** The index role of a node: its replicas on Lucene, and the searches on them. */
 public final class IndexRole implements ShardViews, AutoCloseable {
@@ -36,6 +35,8 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
     private final List<ExecutorService> pools = new ArrayList<>();
+    private final CompletableFuture<Void> warmedUp = new CompletableFuture<>();
+    private final LuceneNodeStorage storage;
     private final ReplicaManager replicas;
     private final ReplicaVerifyService verifyService;
     private final ShardSearchService searchService;
@@ -47,7 +48,11 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 createPool("index-bulk-", coreCount, ThreadPriority::lowerCurrentThread),
                 createPool("index-disk-", DISK_THREAD_COUNT, () -> {}));
         IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
-        LuceneNodeStorage storage = new LuceneNodeStorage(directory, metrics);
+        storage = new LuceneNodeStorage(directory, metrics);
+        context.loop()
+                .schedulePeriodically(
+                        context.settings().get(IndexSettings.BLOCK_VERIFICATION_INTERVAL),
+                        storage::expireVerifiedBlocks);
         NodeServices services = new NodeServices(
                 context,
                 storage,
@@ -56,9 +61,23 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 executors,
                 metrics);
         replicas = new ReplicaManager(
-                services, storage.listShards(), listener -> RelayRegionLink.start(context, listener));
+                services,
+                storage.listShards(),
+                listener -> RelayRegionLink.start(context, view -> {
+                    // The manager opens and reports no replica before its first view. Views repeat.
+                    if (warmedUp.isDone()) {
+                        listener.accept(view);
+                    }
+                }));
         verifyService = new ReplicaVerifyService(context, replicas, executors.disk());
         searchService = ShardSearchService.start(context, this);
+        executors.disk().execute(() -> {
+            try {
+                WarmUp.warmUpNode(directory.resolve("warm-up"), searchService);
+            } finally {
+                warmedUp.complete(null);
+            }
+        });
         Gauge.builder("tidemark.index.replicas", replicas, ReplicaManager::getReplicaCount)
                 .register(context.metrics());
     }
@@ -84,9 +103,16 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         replicas.failReplica(shard, cause);
     }
 
+    @Override
+    public void verifyReplica(ShardId shard) {
+        storage.expireVerifiedBlocks();
+        replicas.scrubReplica(shard);
+    }
+
     /** Waits briefly for running tasks. Nothing needs flushing: a restart replays from the last commit. */
     @Override
     public void close() {
+        warmedUp.join();
         searchService.close();
         verifyService.close();
         replicas.closeReplicas()
@@ -111,27 +137,5 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 new ThreadPoolExecutor.DiscardPolicy());
         pools.add(pool);
         return pool;
-    }
-
-    private record SnapshotView(ShardId shard, Layout layout, LuceneSnapshot snapshot) implements ShardView {
-        @Override
-        public ShardId getShard() {
-            return shard;
-        }
-
-        @Override
-        public Layout getLayout() {
-            return layout;
-        }
-
-        @Override
-        public IndexSearcher getSearcher() {
-            return snapshot.getSearcher();
-        }
-
-        @Override
-        public void close() {
-            snapshot.close();
-        }
     }
 }

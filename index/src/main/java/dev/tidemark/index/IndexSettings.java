@@ -11,6 +11,10 @@ public final class IndexSettings {
     /** The least time between two verifications of all checksums of a replica's commit. */
     public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration("index.scrub_interval", "30s");
 
+    /** How long a verified block of a Lucene file is read without another verification. */
+    public static final Setting<Duration> BLOCK_VERIFICATION_INTERVAL =
+            Setting.ofDuration("index.block_verification_interval", "1s");
+
     /** The source bytes of one backfill chunk. */
     public static final Setting<Long> BACKFILL_CHUNK_BYTES = Setting.ofBytes("backfill.chunk_bytes", "512kb");
 

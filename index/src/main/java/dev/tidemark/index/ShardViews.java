@@ -13,4 +13,7 @@ public interface ShardViews {
 
     /** Reports that a read of {@code shard} met an I/O error or corruption, so that the replica is restored. */
     void failReplica(ShardId shard, Throwable cause);
+
+    /** Reports that a read of {@code shard} failed unexpectedly, so that the replica's files are verified at once. */
+    void verifyReplica(ShardId shard);
 }

@@ -14,6 +14,7 @@ import dev.tidemark.index.search.SearchLimits;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
+import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ public final class ReadOperations {
     private final RoleContext context;
     private final RegionReader regionReader;
     private final SearchLimits limits;
+    private final Counter repeatCounter;
 
     /** A parsed request: the index whose generation it reports, and one attempt of it. */
     private record Read(
@@ -41,6 +43,7 @@ public final class ReadOperations {
         this.context = context;
         this.regionReader = regionReader;
         this.limits = SearchLimits.readLimits(context.settings());
+        repeatCounter = context.metrics().counter("tidemark.search.repeated");
     }
 
     public CompletableFuture<ReadResponse> search(
@@ -139,7 +142,7 @@ public final class ReadOperations {
     }
 
     private CompletableFuture<ReadResponse> executeRead(FreshnessDemand demand, Supplier<Read> parser) {
-        ReadTask task = new ReadTask(context.loop());
+        ReadTask task = new ReadTask(context.loop(), repeatCounter);
         Read read;
         try {
             read = parser.get();

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
+import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -10,10 +11,12 @@ final class ReadTask {
     private final long id = ThreadLocalRandom.current().nextLong();
     private final long nowMillis = System.currentTimeMillis();
     private final EventLoop clock;
+    private final Counter repeatCounter;
     private final long startNanos;
     private volatile boolean cancelled;
 
-    ReadTask(EventLoop clock) {
+    ReadTask(EventLoop clock, Counter repeatCounter) {
+        this.repeatCounter = repeatCounter;
         this.clock = clock;
         startNanos = clock.getNanoTime();
     }
@@ -29,6 +32,11 @@ final class ReadTask {
 
     long getElapsedMillis() {
         return TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - startNanos);
+    }
+
+    /** Counts a search that is repeated exhaustively. */
+    void countRepeat() {
+        repeatCounter.increment();
     }
 
     void cancel() {

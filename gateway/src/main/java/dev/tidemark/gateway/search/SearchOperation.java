@@ -71,6 +71,9 @@ final class SearchOperation {
 
     CompletableFuture<ResponseWriter> executeSearch(boolean exhaustive) {
         task.throwIfCancelled();
+        if (exhaustive) {
+            task.countRepeat();
+        }
         byte[] body = Json.MAPPER.writeValueAsBytes(search.body());
         return session.scatter(
                         shards,

@@ -152,6 +152,16 @@ class ReadFailuresTest {
     }
 
     @Test
+    void verifiesTheReplicaAfterAnUnexpectedException() {
+        fixture.searcherHook = () -> {
+            throw new ArrayIndexOutOfBoundsException();
+        };
+        fixture.startSearch("{}").handle((_, _) -> true).join();
+        assertThat(fixture.verifiedShards).isNotEmpty();
+        assertThat(fixture.failedShards).isEmpty();
+    }
+
+    @Test
     void answersEveryMutatedSearchWithAResultOrAClientError() {
         assertThat(fixture.executeSearch(VALID_SEARCH).at("/hits/hits").size()).isEqualTo(1);
         JsonNode replacements = SearchFixture.parseJson("""

@@ -72,6 +72,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     final AtomicInteger openViewCount = new AtomicInteger();
     final AtomicInteger exhaustiveRequestCount = new AtomicInteger();
     final List<ShardId> failedShards = new CopyOnWriteArrayList<>();
+    final List<ShardId> verifiedShards = new CopyOnWriteArrayList<>();
 
     /** The number of requests over which each scatter spreads the shards. */
     volatile int nodeCount = 1;
@@ -234,6 +235,11 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 openViewCount.decrementAndGet();
             }
         });
+    }
+
+    @Override
+    public void verifyReplica(ShardId shard) {
+        verifiedShards.add(shard);
     }
 
     @Override

@@ -10,13 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.MMapDirectory;
-import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 
@@ -31,11 +30,13 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final IOFunction<Path, Directory> directoryFactory;
     private final long bufferBudgetBytes = Runtime.getRuntime().maxMemory() / 8;
 
+    private final AtomicInteger verificationEpoch = new AtomicInteger();
+
     /** Guarded by this. */
     private final List<LuceneWriter> writers = new ArrayList<>();
 
     public LuceneNodeStorage(Path path, IndexMetrics metrics) {
-        this(path, metrics, directory -> new MMapDirectory(directory, NoLockFactory.INSTANCE));
+        this(path, metrics, FileNamingDirectory::new);
     }
 
     /** Creates a storage that opens each of its Lucene directories with {@code directoryFactory}. */
@@ -76,12 +77,17 @@ public final class LuceneNodeStorage implements NodeStorage {
         IOUtils.rm(path.resolve(shard.toString()));
     }
 
+    /** Makes every block of every open file be verified again before it is next read. */
+    public void expireVerifiedBlocks() {
+        verificationEpoch.incrementAndGet();
+    }
+
     IndexMetrics getMetrics() {
         return metrics;
     }
 
     Directory openDirectory(Path directory) throws IOException {
-        return directoryFactory.apply(directory);
+        return new VerifyingDirectory(directoryFactory.apply(directory), verificationEpoch);
     }
 
     synchronized void registerWriter(LuceneWriter writer) {

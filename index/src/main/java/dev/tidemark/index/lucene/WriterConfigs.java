@@ -31,6 +31,8 @@ final class WriterConfigs {
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(mergePolicy)
                 .setMergeScheduler(new BackgroundMergeScheduler(onMergeFailure))
+                // With a warmer, the merge thread opens the new segment, and the next refresh need not read its files.
+                .setMergedSegmentWarmer(_ -> {})
                 .setMaxFullFlushMergeWaitMillis(0)
                 .setUseCompoundFile(false)
                 .setCommitOnClose(false)

@@ -170,7 +170,7 @@ final class CommitKeeper {
         });
     }
 
-    /** Verifies the newest commit, if that is due or {@code forced}. Searches alone would not notice a flipped bit. */
+    /** Verifies the newest commit, if that is due or {@code forced}. Searches verify only the blocks that they read. */
     void maybeScrub(boolean forced) {
         if (scrubbing || commits.isEmpty() || (!forced && loop.getNanoTime() - nextScrubNanos < 0)) {
             return;

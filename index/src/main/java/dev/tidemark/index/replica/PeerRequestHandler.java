@@ -46,11 +46,7 @@ final class PeerRequestHandler {
         endpoint.onRequest(BackfillRequest.class, loop, (_, request) -> readChunk(request, MAX_MARK_POLL_COUNT));
         endpoint.onRequest(DescribeCommitRequest.class, loop, (_, request) -> describeCommit(request.shard()));
         endpoint.onRequest(FileChunkRequest.class, loop, (_, request) -> readFileChunk(request));
-        endpoint.onMessage(
-                CorruptCopyNotice.class,
-                loop,
-                (_, notice) -> manager.findReplica(notice.shard())
-                        .ifPresent(replica -> replica.getKeeper().maybeScrub(true)));
+        endpoint.onMessage(CorruptCopyNotice.class, loop, (_, notice) -> manager.scrubReplica(notice.shard()));
     }
 
     private CompletableFuture<BackfillChunk> readChunk(BackfillRequest request, int remainingPollCount) {
@@ -128,8 +124,7 @@ final class PeerRequestHandler {
             try {
                 response.complete(read.run());
             } catch (IOException | RuntimeException | InternalError e) {
-                loop.execute(() -> manager.findReplica(replica.getShard())
-                        .ifPresent(current -> current.getKeeper().maybeScrub(true)));
+                manager.scrubReplica(replica.getShard());
                 response.completeExceptionally(
                         ApiException.unavailable("cannot read shard " + replica.getShard() + ": " + e));
             }

@@ -132,6 +132,12 @@ public final class ReplicaManager {
         findReplica(shard).ifPresent(replica -> loop.execute(() -> host.failReplica(replica, cause)));
     }
 
+    /** Verifies the replica's newest commit, and fails the replica if that is corrupt. */
+    public void scrubReplica(ShardId shard) {
+        loop.execute(() ->
+                findReplica(shard).ifPresent(replica -> replica.getKeeper().maybeScrub(true)));
+    }
+
     /** Closes every replica, and keeps its files. */
     public CompletableFuture<Void> closeReplicas() {
         return CompletableFuture.supplyAsync(

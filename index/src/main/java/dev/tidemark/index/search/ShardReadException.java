@@ -23,6 +23,9 @@ final class ShardReadException extends RuntimeException {
             // The JVM reports a fault in a memory-mapped file as InternalError. Other unchecked exceptions may be
             // caused by the request, which would then fail every replica in turn.
             throw new ShardReadException(shard, e);
+        } catch (RuntimeException e) {
+            // Lucene's readers of packed values wrap an IOException in a plain RuntimeException.
+            throw e.getCause() instanceof IOException cause ? new ShardReadException(shard, cause) : e;
         }
     }
 

@@ -1,7 +1,9 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.index.ShardView;
@@ -69,6 +71,15 @@ public final class ShardSearchService implements AutoCloseable {
         context.endpoint().onRequest(ShardGetRequest.class, Runnable::run, (_, request) -> service.handleGet(request));
         context.endpoint().onMessage(SearchCancellation.class, Runnable::run, service::handleCancellation);
         return service;
+    }
+
+    /** Executes {@code request} on the calling thread, serializes the response, and discards it. */
+    public void warmUpSearch(ShardSearchRequest request, ShardView view) {
+        SearchLimits defaults = SearchLimits.readLimits(Settings.DEFAULTS);
+        SearchDeadline deadline = new SearchDeadline(context.loop(), defaults.timeout());
+        Json.BINARY_MAPPER.readValue(Json.BINARY_MAPPER.writeValueAsBytes(request), ShardSearchRequest.class);
+        Json.BINARY_MAPPER.writeValueAsBytes(
+                new NodeSearch(request, List.of(view), defaults, deadline).executeSearch());
     }
 
     private CompletableFuture<ShardSearchResponse> handleSearch(Address sender, ShardSearchRequest request) {
@@ -153,6 +164,12 @@ public final class ShardSearchService implements AutoCloseable {
             LOG.error("Read failed", e);
             shardViews.failReplica(e.getShard(), e);
             throw ApiException.unavailable(String.valueOf(e.getMessage()));
+        } catch (ApiException e) {
+            throw e;
+        } catch (RuntimeException | AssertionError e) {
+            // Either a bug or a corrupt file. The gateway repeats the read on another replica.
+            views.forEach(view -> shardViews.verifyReplica(view.getShard()));
+            throw e;
         } finally {
             views.forEach(ShardView::close);
             executionTimer.record(context.loop().getNanoTime() - startNanos, TimeUnit.NANOSECONDS);

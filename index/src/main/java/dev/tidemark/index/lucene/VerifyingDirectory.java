@@ -1,0 +1,35 @@
+package dev.tidemark.index.lucene;
+
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.ReadOnceHint;
+import org.apache.lucene.util.IOUtils;
+
+/** Adds {@link BlockChecksums} to the files of a memory-mapped directory. Opening a file reads all of it. */
+final class VerifyingDirectory extends FilterDirectory {
+    private final AtomicInteger epoch;
+
+    VerifyingDirectory(Directory delegate, AtomicInteger epoch) {
+        super(delegate);
+        this.epoch = epoch;
+    }
+
+    @Override
+    public IndexInput openInput(String name, IOContext context) throws IOException {
+        IndexInput input = in.openInput(name, context);
+        // Lucene checks the footer of a file that it reads once. A temporary file exists only during a flush or merge.
+        if (context.hints().contains(ReadOnceHint.INSTANCE) || name.endsWith(".tmp")) {
+            return input;
+        }
+        try {
+            return new VerifyingInput(input, new BlockChecksums(input, epoch), 0);
+        } catch (IOException | RuntimeException | InternalError e) {
+            IOUtils.closeWhileHandlingException(input);
+            throw e;
+        }
+    }
+}
