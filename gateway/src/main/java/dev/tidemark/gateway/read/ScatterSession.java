@@ -26,7 +26,7 @@ import java.util.function.Function;
 /**
  * The calls of one attempt of a read, with failover and hedging between replicas. Thread-safe.
  *
- * @param retry runs the read again, beside this attempt, when a follow-up call is slow
+ * @param retry runs the read again, beside this attempt, when a call is slow and no other replica can take it
  */
 record ScatterSession(
         RoleContext context,
@@ -159,12 +159,15 @@ record ScatterSession(
             }
             Set<String> excluded = new HashSet<>(excludedNodes);
             excluded.add(node);
-            session.scatterExcluding(excluded, shards, requestFactory).whenComplete((responses, failure) -> {
-                if (failure == null) {
-                    result.complete(responses);
-                }
-                alternativeFinished.complete(null);
-            });
-        }
+            boolean replicated = !excludedNodes.isEmpty() || !session.router.assignShards(session.catalog, shards, excluded).isEmpty();
+session.scatterExcluding(excluded, shards, requestFactory).whenComplete((responses, failure) -> {
+if (failure == null) { result.complete(responses); }
+alternativeFinished.complete(null);
+if (replicated && !result.isDone()) { retryAtNewerPoint(); } }); }
+
+/** Only this slow node may hold the tick. The other replicas skip ticks when busy, and may hold the next one. */
+private void retryAtNewerPoint() {
+if (session.context.endpoint().isResponsive(node)) { session.retry.run(); } else {
+result.completeExceptionally(new ReplicaUnavailableException("node [" + node + "] is not responding")); } }
     }
 }
