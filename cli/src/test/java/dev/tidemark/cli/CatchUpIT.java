@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.rig.workload.ParallelTasks;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -70,6 +71,7 @@ class CatchUpIT {
                 .required("_seq_no")
                 .asLong();
         exceedRetention();
+        edited.checkMonotonicRead(REMOTE);
         cluster.getProcesses().heal();
         waitFor("the catch-up").until(() -> {
             edited.changeDocuments(2);
@@ -88,12 +90,27 @@ class CatchUpIT {
     void rebuildSurvivesAnOutagePastRetentionAndDoesNotBlockHome() throws IOException {
         ModelIndex index = new ModelIndex(cluster, "interrupted");
         index.verifyRegions();
+        setBackfillRate("10kbit");
         index.beginRebuild("{\"settings\": {\"number_of_shards\": 3}, \"source\": \"home\"}");
+        writeTenRetentions();
         index.awaitRebuildProgress(REMOTE);
+        assertThat(index.fetchRebuildStatus()
+                        .at("/regions/" + REMOTE + "/state")
+                        .asString())
+                .isEqualTo("building");
         cluster.getProcesses().cutRegion(REMOTE);
+        setBackfillRate("0");
         index.changeDocuments(300);
         index.changeDocumentsUntilCutover(2, List.of(HOME));
         exceedRetention();
+        for (String node : cluster.getProcesses().getTopology().listLogNodes()) {
+            Path channel = cluster.getProcesses().getDirectory().resolve(Path.of("data", node, "log", "channel"));
+            waitFor("the retention of " + channel)
+                    .until(() -> Stream.of(channel.toFile().listFiles())
+                                    .mapToLong(File::length)
+                                    .sum()
+                            < 3 << 20);
+        }
         cluster.getProcesses().heal();
         index.changeDocumentsUntilCutover(2, cluster.listRegions());
         index.verifyRegions();
@@ -145,14 +162,23 @@ class CatchUpIT {
         }
     }
 
-    /** Writes incompressible documents of ten times the retention. */
+    private static void setBackfillRate(String rate) throws IOException {
+        cluster.execute(
+                HOME, "PUT", "/_cluster/settings", "{\"persistent\": {\"backfill.max_rate\": \"" + rate + "\"}}");
+    }
+
     private static void exceedRetention() throws IOException {
-        byte[] noise = new byte[200_000];
         waitFor("the state unreachable")
                 .until(() -> cluster.fetchReplicationStatus()
                         .at("/regions/" + REMOTE + "/state")
                         .asString("")
                         .equals("unreachable"));
+        writeTenRetentions();
+    }
+
+    /** Writes incompressible documents of ten times the retention. */
+    private static void writeTenRetentions() throws IOException {
+        byte[] noise = new byte[200_000];
         for (int i = 0; i < 50; i++) {
             RANDOM.nextBytes(noise);
             String document = "{\"noise\": \"" + Base64.getEncoder().encodeToString(noise) + "\"}";

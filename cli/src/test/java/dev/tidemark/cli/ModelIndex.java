@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
@@ -24,6 +25,7 @@ final class ModelIndex {
     private final Random random = new Random(1);
     private final Map<String, Long> pricesById = new TreeMap<>();
     private final Map<String, Map<String, Long>> observedPricesByRegion = new HashMap<>();
+    private final Map<String, JsonNode> lastLabelsByRegion = new HashMap<>();
     private long lastPrice;
     private int createdCount;
 
@@ -54,10 +56,22 @@ final class ModelIndex {
         sendBulk(lines);
     }
 
-    /** Reads all documents, checks that no price has fallen and no delete has returned, and returns the response. */
+    /**
+     * Reads all documents and returns the response. Checks that the generation is complete, that no delete has returned, and
+     * that no price, watermark or generation number has fallen. One thread at a time may call this, beside the writer.
+     */
     JsonNode checkMonotonicRead(String region) throws IOException {
         JsonNode response = cluster.executeWithRetries(region, "GET", "/" + name + "/_search?size=2000", "");
+        JsonNode label = response.required("_replication");
+        JsonNode lastLabel = Objects.requireNonNullElse(lastLabelsByRegion.put(region, label), label);
+        for (String field : List.of("watermark", "generation")) {
+            assertThat(label.required(field).asLong())
+                    .as("%s in %s", field, region)
+                    .isGreaterThanOrEqualTo(lastLabel.required(field).asLong());
+        }
         Map<String, Long> prices = readPrices(response);
+        // Each bulk keeps the count, but a tick may fall inside one.
+        assertThat(prices.size()).as("document count in %s", region).isBetween(DOCUMENT_COUNT - 1, DOCUMENT_COUNT);
         Map<String, Long> observed = observedPricesByRegion.computeIfAbsent(region, _ -> new HashMap<>());
         observed.replaceAll((id, price) -> prices.containsKey(id) ? price : Long.MAX_VALUE);
         prices.forEach((id, price) -> {
@@ -90,8 +104,7 @@ final class ModelIndex {
             boolean switched = true;
             for (String region : regions) {
                 JsonNode response = checkMonotonicRead(region);
-                // Each bulk keeps the count, but a tick may fall inside one.
-                assertThat(response.requiredAt("/hits/hits").size()).isBetween(DOCUMENT_COUNT - 1, DOCUMENT_COUNT);
+
                 switched &= response.requiredAt("/_replication/generation").asInt() == generation;
             }
             return switched;

@@ -46,15 +46,31 @@ class RebuildIT {
         index.verifyRegions();
     }
 
+    /** The chunks in flight wait in the sockets of the paused relay, which forwards them when it resumes. */
     @Test
-    void nextRebuildFollowsAnAbortedOne() throws IOException {
+    void nextRebuildIgnoresHeldBackChunksOfAnAbortedOne() throws IOException {
         ModelIndex index = createIndex("aborted");
         index.beginRebuild("{\"source\": \"home\", \"cutover\": \"manual\"}");
         index.awaitRebuildProgress(REMOTE);
-        cluster.execute(HOME, "DELETE", "/aborted/_rebuild", "");
-        index.beginRebuild("{\"settings\": {\"number_of_shards\": 5}, \"source\": \"home\"}");
+        String relay =
+                cluster.getProcesses().getTopology().listVotingRelays(REMOTE).getFirst();
+        cluster.getProcesses().pauseNode(relay);
+        try {
+            assertThat(index.fetchRebuildStatus()
+                            .at("/regions/" + REMOTE + "/state")
+                            .asString())
+                    .isEqualTo("building");
+            cluster.execute(HOME, "DELETE", "/aborted/_rebuild", "");
+            // The held-back chunks now contain deleted documents and outdated prices.
+            index.changeDocuments(400);
+            index.beginRebuild("{\"source\": \"home\"}");
+            index.awaitRebuildProgress(REMOTE);
+        } finally {
+            cluster.getProcesses().resumeNode(relay);
+        }
         index.changeDocumentsUntilCutover(3, cluster.listRegions());
         index.verifyRegions();
+        cluster.verifyReplicas("aborted");
     }
 
     @Test

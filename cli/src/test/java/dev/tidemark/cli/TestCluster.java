@@ -92,6 +92,27 @@ final class TestCluster implements AutoCloseable {
         return executeWithRetries(HOME, "GET", "/_replication", "");
     }
 
+    /** Checks that every replica of {@code index} holds exactly the documents of the home store. */
+    void verifyReplicas(String index) throws IOException {
+        processes.awaitGreen(TIMEOUT);
+        RestRequest request =
+                RestRequest.create("POST", "/" + index + "/_verify").withTimeout(TIMEOUT);
+        JsonNode result = getTarget(HOME).execute(request).requireJson();
+        assertThat(result.required("replicas")
+                        .valueStream()
+                        .map(replica -> replica.required("state").asString()))
+                .as("%s", result)
+                .containsOnly("consistent");
+    }
+
+    /** Returns a watermark that covers every saved write. */
+    long fetchWatermark(String index) throws IOException {
+        executeWithRetries(HOME, "POST", "/" + index + "/_refresh", "");
+        return executeWithRetries(HOME, "GET", "/" + index + "/_count", "")
+                .requiredAt("/_replication/watermark")
+                .asLong();
+    }
+
     String findLeader() throws IOException {
         return fetchReplicationStatus().required("leader").asString();
     }

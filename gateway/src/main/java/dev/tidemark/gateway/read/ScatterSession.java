@@ -159,15 +159,28 @@ record ScatterSession(
             }
             Set<String> excluded = new HashSet<>(excludedNodes);
             excluded.add(node);
-            boolean replicated = !excludedNodes.isEmpty() || !session.router.assignShards(session.catalog, shards, excluded).isEmpty();
-session.scatterExcluding(excluded, shards, requestFactory).whenComplete((responses, failure) -> {
-if (failure == null) { result.complete(responses); }
-alternativeFinished.complete(null);
-if (replicated && !result.isDone()) { retryAtNewerPoint(); } }); }
+            boolean replicated = !excludedNodes.isEmpty()
+                    || !session.router
+                            .assignShards(session.catalog, shards, excluded)
+                            .isEmpty();
+            session.scatterExcluding(excluded, shards, requestFactory).whenComplete((responses, failure) -> {
+                if (failure == null) {
+                    result.complete(responses);
+                }
+                alternativeFinished.complete(null);
+                if (replicated && !result.isDone()) {
+                    retryAtNewerPoint();
+                }
+            });
+        }
 
-/** Only this slow node may hold the tick. The other replicas skip ticks when busy, and may hold the next one. */
-private void retryAtNewerPoint() {
-if (session.context.endpoint().isResponsive(node)) { session.retry.run(); } else {
-result.completeExceptionally(new ReplicaUnavailableException("node [" + node + "] is not responding")); } }
+        /** Only this slow node may hold the tick. The other replicas skip ticks when busy, and may hold the next one. */
+        private void retryAtNewerPoint() {
+            if (session.context.endpoint().isResponsive(node)) {
+                session.retry.run();
+            } else {
+                result.completeExceptionally(new ReplicaUnavailableException("node [" + node + "] is not responding"));
+            }
+        }
     }
 }

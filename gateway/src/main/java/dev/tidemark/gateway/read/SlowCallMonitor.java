@@ -14,9 +14,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class SlowCallMonitor {
     private static final Duration SWEEP_INTERVAL = Duration.ofMillis(10);
     private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
-    
-/** Below the timeout for the retries of a read, so that an abandoned call is retried. */
-private static final long ABANDON_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Below the timeout for the retries of a read, so that an abandoned call is retried. */
+    private static final long ABANDON_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** Slow calls to responsive nodes are hedged within a budget, so that hedging cannot amplify an overload. */
     private static final double HEDGES_PER_COMPLETED_CALL = 0.05;

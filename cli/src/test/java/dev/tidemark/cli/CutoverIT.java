@@ -1,0 +1,124 @@
+package dev.tidemark.cli;
+
+import static dev.tidemark.cli.TestCluster.HOME;
+import static dev.tidemark.cli.TestCluster.waitFor;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.rig.local.LocalClusterSpec;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Kills nodes before, during and after cutovers. Two indexes are rebuilt together: one changes continuously, and the
+ * other has documents that only a complete generation holds. The run crosses {@code seq_no} 2^32.
+ */
+class CutoverIT {
+    private static final String REMOTE = "us-west";
+    private static final List<String> INDEXES = List.of("stable", "changing");
+
+    /** The relay that pulls the WAN copy, a gateway, and a node that is only an index node. */
+    private static final List<String> REMOTE_NODES = List.of(REMOTE + "-1", REMOTE + "-2", REMOTE + "-4");
+
+    /** The time from the cutover request to the kills. With a negative one, the kills precede the request. */
+    private static final List<Integer> KILL_DELAYS_MILLIS = List.of(0, 60, 200, -1, 20, 120, 500);
+
+    /** 21 rounds combine every node with every delay. */
+    private static final int ROUND_COUNT = Integer.getInteger("tidemark.cutover.rounds", 4);
+
+    private static final long FIRST_SEQ_NO = (1L << 32) - 1500;
+
+    @Test
+    void oneCompleteGenerationAlwaysServesAndNoRegionReverts() throws Exception {
+        LocalClusterSpec.Builder spec = LocalClusterSpec.builder()
+                .regionCount(2)
+                .indexNodeCount(4)
+                .setting("log.first_seq_no", Long.toString(FIRST_SEQ_NO));
+        AtomicBoolean stopped = new AtomicBoolean();
+        try (TestCluster cluster = TestCluster.start("cutover", spec);
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            ModelIndex stable = new ModelIndex(cluster, "stable");
+            stable.verifyRegions();
+            assertThat(cluster.fetchWatermark("stable")).isLessThan(1L << 32);
+            Future<?> reader = executor.submit(() -> readUntilStopped(cluster, stable, stopped));
+            try (CheckedLoad load = new CheckedLoad(cluster, "changing", HOME)) {
+                for (int round = 0; round < ROUND_COUNT && !reader.isDone(); round++) {
+                    runRound(cluster, stable, load, round);
+                }
+                load.stopAndVerify();
+            } finally {
+                stopped.set(true);
+            }
+            reader.get();
+            stable.verifyRegions();
+            assertThat(cluster.fetchWatermark("stable")).isGreaterThan(1L << 32);
+            for (String index : INDEXES) {
+                cluster.verifyReplicas(index);
+            }
+        }
+    }
+
+    private static void runRound(TestCluster cluster, ModelIndex stable, CheckedLoad load, int round)
+            throws IOException, InterruptedException {
+        LocalCluster processes = cluster.getProcesses();
+        String body = "{\"settings\": {\"number_of_shards\": %d}, \"cutover\": \"manual\"}".formatted(3 - round % 2);
+        for (String index : INDEXES) {
+            cluster.execute(HOME, "POST", "/" + index + "/_rebuild", body);
+        }
+        stable.changeDocuments(5);
+        awaitRebuildState(cluster, "ready");
+        List<String> killedNodes = List.of(REMOTE_NODES.get(round % REMOTE_NODES.size()), cluster.findLeader());
+        int delayMillis = KILL_DELAYS_MILLIS.get(round % KILL_DELAYS_MILLIS.size());
+        if (delayMillis >= 0) {
+            requestCutovers(cluster);
+            Thread.sleep(delayMillis);
+        }
+        killedNodes.forEach(processes::killNode);
+        if (delayMillis < 0) {
+            requestCutovers(cluster);
+        }
+        load.awaitProgress();
+        killedNodes.forEach(node -> processes.startNode(node, false));
+        awaitRebuildState(cluster, "active");
+        processes.awaitGreen(TestCluster.TIMEOUT);
+        for (String region : cluster.listRegions()) {
+            assertThat(cluster.executeWithRetries(region, "GET", "/stable/_count", "")
+                            .requiredAt("/_replication/generation")
+                            .asInt())
+                    .isEqualTo(round + 2);
+        }
+    }
+
+    private static void requestCutovers(TestCluster cluster) throws IOException {
+        for (String index : INDEXES) {
+            cluster.executeWithRetries(HOME, "POST", "/" + index + "/_rebuild/_cutover", "");
+        }
+    }
+
+    private static void awaitRebuildState(TestCluster cluster, String state) {
+        for (String index : INDEXES) {
+            waitFor("the rebuild of " + index)
+                    .untilAsserted(
+                            () -> assertThat(cluster.executeWithRetries(HOME, "GET", "/" + index + "/_rebuild", "")
+                                            .required("state")
+                                            .asString())
+                                    .isEqualTo(state));
+        }
+    }
+
+    private static Void readUntilStopped(TestCluster cluster, ModelIndex index, AtomicBoolean stopped)
+            throws IOException, InterruptedException {
+        while (!stopped.get()) {
+            for (String region : cluster.listRegions()) {
+                index.checkMonotonicRead(region);
+            }
+            Thread.sleep(100);
+        }
+        return null;
+    }
+}
