@@ -35,8 +35,6 @@ final class WarmUp {
             {"settings": {"number_of_shards": 1, "index.sort.field": "date", "index.sort.order": "desc"},
              "mappings": {"properties": {"text": {"type": "text"}, "keyword": {"type": "keyword"},
                "number": {"type": "long"}, "date": {"type": "date"}, "point": {"type": "geo_point"}}}}""";
-    private static final String DOCUMENT = """
-            {"text": "warm up %1$d", "keyword": "k%2$d", "number": %1$d, "date": %1$d, "point": {"lat": 1, "lon": 2}}""";
     private static final List<String> SEARCHES = List.of("""
             {"query": {"bool": {"must": {"match": {"text": {"query": "warm up", "operator": "and"}}},
               "filter": [{"term": {"keyword": "k1"}}, {"range": {"number": {"gte": 10}}}]}}}""", """
@@ -68,7 +66,8 @@ final class WarmUp {
             throws IOException {
         try (ShardWriter writer = storage.openWriter(null)) {
             for (int seqNo = 1; seqNo <= REFRESH_COUNT * DOCUMENTS_PER_REFRESH; seqNo++) {
-                byte[] source = DOCUMENT.formatted(seqNo, seqNo % 3).getBytes(StandardCharsets.UTF_8);
+                byte[] source = """
+            {"text": "warm up %1$d", "keyword": "k%2$d", "number": %1$d, "date": %1$d, "point": {"lat": 1, "lon": 2}}""".formatted(seqNo, seqNo % 3).getBytes(StandardCharsets.UTF_8);
                 // The ids repeat, so that later refreshes apply deletions.
                 String id = Integer.toString(seqNo % (DOCUMENTS_PER_REFRESH * 2));
                 writer.applyRecord(new DocumentRecord.Put(seqNo, SHARD.indexId(), id, seqNo, source), false);
