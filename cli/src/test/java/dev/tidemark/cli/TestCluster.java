@@ -27,6 +27,9 @@ final class TestCluster implements AutoCloseable {
     /** Far above what any step takes, also on two cores. */
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+    /** The promised limit on lag. On four cores or fewer, a local cluster runs its timers five times slower. */
+    static final Duration MAX_LAG = Duration.ofSeconds(Runtime.getRuntime().availableProcessors() > 4 ? 3 : 15);
+
     private final LocalCluster processes;
     private final RestClient client = new RestClient(1, Credentials.NONE);
     private final Map<String, RestTarget> targetsByRegion = new LinkedHashMap<>();

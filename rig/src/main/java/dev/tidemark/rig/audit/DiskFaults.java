@@ -15,9 +15,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
-/** Copies and damages the data directory of a node that is paused or not running. */
+/** Faults of a node's disk. A node must be paused or stopped while its files are copied or damaged. */
 public final class DiskFaults {
-    private static final int RECENT_FILE_COUNT = 4;
+    private static final int RECENT_FILE_COUNT = 8;
     private static final int MAX_TORN_BYTES = 4_096;
 
     private DiskFaults() {}
@@ -26,15 +26,21 @@ public final class DiskFaults {
     public static void copyDirectory(Path source, Path target) throws IOException {
         IOUtils.rm(target);
         Files.createDirectories(target.getParent());
-        try (Stream<Path> paths = Files.walk(source)) {
-            for (Path path : paths.toList()) {
-                try {
-                    Files.copy(path, target.resolve(source.relativize(path)));
-                } catch (NoSuchFileException deleted) {
-                    // The node had begun to delete the file when it was paused.
-                }
+        for (Path path : walkTree(source).toList()) {
+            try {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            } catch (NoSuchFileException deleted) {
+                // The node had begun to delete the file when it was paused.
             }
         }
+    }
+
+    /** Makes every file write of a process fail, as on a full disk, or ends that. Returns false if it has exited. */
+    public static boolean setWritesFailing(long pid, boolean failing) throws IOException, InterruptedException {
+        Process command = new ProcessBuilder("prlimit", "--pid=" + pid, "--fsize=" + (failing ? "0:" : "unlimited:"))
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        return command.waitFor() == 0;
     }
 
     /** Inverts one byte of a random file. Each kind of file is equally likely. Returns a description. */
@@ -73,7 +79,7 @@ public final class DiskFaults {
                 .stream()
                 .sorted(Comparator.comparing(Path::toFile, Comparator.comparingLong(File::lastModified))
                         .reversed())
-                .limit(2 * RECENT_FILE_COUNT)
+                .limit(RECENT_FILE_COUNT)
                 .toList();
         if (files.isEmpty()) {
             return "found no file to tear in " + directory;
@@ -101,14 +107,20 @@ public final class DiskFaults {
     }
 
     /** Returns the files of the roles that are not empty, in order of their paths. */
-    public static List<Path> listFiles(Path directory) throws IOException {
-        try (Stream<Path> paths = Files.walk(directory)) {
-            return paths.filter(
-                            path -> Files.isRegularFile(path) && path.toFile().length() > 0)
-                    .filter(path -> directory.relativize(path).getNameCount() > 1)
-                    .sorted()
-                    .toList();
-        }
+    public static List<Path> listFiles(Path directory) {
+        return walkTree(directory)
+                .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                .filter(path -> directory.relativize(path).getNameCount() > 1)
+                .sorted()
+                .toList();
+    }
+
+    /** Unlike {@link Files#walk}, it tolerates concurrent deletes. */
+    private static Stream<Path> walkTree(Path path) {
+        File[] children = path.toFile().listFiles();
+        return children == null
+                ? Stream.of(path)
+                : Stream.concat(Stream.of(path), Stream.of(children).flatMap(child -> walkTree(child.toPath())));
     }
 
     /** All Lucene files are one kind. Elsewhere, the files of a directory whose names differ only in digits are. */

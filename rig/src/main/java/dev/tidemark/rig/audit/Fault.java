@@ -20,6 +20,7 @@ record Fault(Kind kind, String region, List<String> nodes, String peer, Duration
         OLD_DISK,
         CORRUPT_FILE,
         TORN_WRITE,
+        FULL_DISK,
         CUT,
         CUT_OUTBOUND,
         CUT_INBOUND,

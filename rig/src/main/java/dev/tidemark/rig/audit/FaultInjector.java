@@ -96,6 +96,7 @@ final class FaultInjector {
         try {
             switch (fault.kind()) {
                 case PAUSE, LONG_PAUSE -> pauseNode(fault);
+                case FULL_DISK -> failWrites(fault);
                 case KILL, EMPTY_DISK, OLD_DISK, CORRUPT_FILE, TORN_WRITE -> restartNode(fault);
                 case CUT, CUT_INBOUND, CUT_OUTBOUND, FLAP -> interruptLinks(fault);
                 case KILL_REGION, KILL_CUT_REGION -> restartRegion(fault);
@@ -114,6 +115,21 @@ final class FaultInjector {
             Thread.sleep(fault.duration());
         } finally {
             cluster.resumeNode(fault.nodes().getFirst());
+        }
+    }
+
+    private void failWrites(Fault fault) throws IOException, InterruptedException {
+        String node = fault.nodes().getFirst();
+        long pid = cluster.getEndpoints().getNode(node).pid();
+        if (!cluster.isRunning(node) || !DiskFaults.setWritesFailing(pid, true)) {
+            throw new IOException("cannot limit the file size of process " + pid);
+        }
+        try {
+            Thread.sleep(fault.duration());
+        } finally {
+            if (cluster.isRunning(node)) {
+                DiskFaults.setWritesFailing(pid, false);
+            }
         }
     }
 

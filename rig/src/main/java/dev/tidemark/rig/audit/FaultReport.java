@@ -54,23 +54,29 @@ final class FaultReport {
 
     private void printRow(PrintWriter output, Episode episode, long toNanos) {
         long fromNanos = episode.startNanos();
-        List<Call> calls = history.reads().stream()
+        List<Read> reads = history.reads().stream()
                 .filter(read -> !read.query().hasDemand())
-                .map(Read::call)
-                .filter(call -> call.receivedNanos() >= fromNanos && call.receivedNanos() < toNanos)
-                .filter(call -> !episode.stoppedGateways().contains(call.gateway()))
+                .filter(read ->
+                        read.call().receivedNanos() >= fromNanos && read.call().receivedNanos() < toNanos)
+                .filter(read -> !episode.stoppedGateways().contains(read.call().gateway()))
                 .toList();
+        List<Call> calls = reads.stream().map(Read::call).toList();
         output.printf(
                 ROW_FORMAT,
                 formatSeconds(fromNanos),
                 formatSeconds(episode.endNanos()),
-                formatMaximum(lags.measureMaxLags(fromNanos, toNanos, true)),
-                formatMaximum(lags.measureMaxLags(fromNanos, toNanos, false)),
+                formatMaximum(lags.measureMaxLags(fromNanos, episode.endNanos(), true)),
+                formatMaximum(lags.measureMaxLags(fromNanos, episode.endNanos(), false)),
                 formatSeconds(lags.measureWriteOutage(fromNanos, toNanos)),
                 calls.stream().filter(call -> call.status() > 404).count(),
                 calls.stream().filter(call -> call.status() <= Call.NO_RESPONSE).count(),
                 calls.stream().filter(this::isSlow).count(),
                 episode.description());
+        reads.stream()
+                .filter(read -> !read.error().isEmpty())
+                .findFirst()
+                .ifPresent(read -> output.println("        first error at "
+                        + Call.formatTime(read.call().receivedNanos()) + ": " + read.error()));
     }
 
     private boolean isSlow(Call call) {

@@ -54,7 +54,10 @@ final class LagChecker {
     }
 
     private static RegionReads indexReads(List<Read> reads) {
-        List<Read> answered = reads.stream().filter(Read::isAnswered).toList();
+        // A get needs one shard only, so its answer does not show that the region can search.
+        List<Read> answered = reads.stream()
+                .filter(read -> read.isAnswered() && read.query().kind() != Read.Kind.GET)
+                .toList();
         return new RegionReads(
                 new RunningMaximum<>(
                         answered,

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A read and its response. A failed read has no label, and a 412 has no content. */
-record Read(Query query, Call call, @Nullable Label label, Content content) {
+/** A read and its response. A failed read has no label, and a 412 has no content. {@code error} may be empty. */
+record Read(Query query, Call call, @Nullable Label label, Content content, String error) {
     /** An absent number. */
     static final int NONE = -1;
 

@@ -87,19 +87,22 @@ final class ReadClient {
                 true);
     }
 
-    Read parseExchange(Query query, Exchange exchange) {
+    private Read parseExchange(Query query, Exchange exchange) {
         Call call = exchange.call();
         RestResponse response = exchange.response();
-        Read failed = new Read(query, call, null, Content.EMPTY);
-        if (response == null || FAILURE_STATUSES.contains(call.status())) {
+        Read failed = new Read(query, call, null, Content.EMPTY, "");
+        if (response == null) {
             return failed;
+        }
+        if (FAILURE_STATUSES.contains(call.status())) {
+            return new Read(query, call, null, Content.EMPTY, response.describe());
         }
         try {
             JsonNode body = response.parseJson();
             Label label = parseLabel(call, response, body.required("_replication"));
             Content content = call.status() == 412 ? Content.EMPTY : parseContent(query, call.status(), body);
             recorder.findings.check(Promise.RESPONSE_FORMAT, true, String::new);
-            return new Read(query, call, label, content);
+            return new Read(query, call, label, content, "");
         } catch (RuntimeException e) {
             recorder.findings.check(
                     Promise.RESPONSE_FORMAT, false, () -> failed + ": " + e.getMessage() + "; " + response.describe());
