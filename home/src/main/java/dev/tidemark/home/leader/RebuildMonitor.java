@@ -1,5 +1,8 @@
 package dev.tidemark.home.leader;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.ArrayList;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Catalog;
@@ -32,7 +35,9 @@ final class RebuildMonitor {
 
     private record BuildId(long generationBeginSeqNo, String region) {}
 
-    /** One region's work on one generation. */
+    private record Copy(ShardId shard, String node) {}
+
+/** One region's work on one generation. */
     private static final class Build {
         long documentsDone;
         long documentsTotal;
@@ -42,7 +47,10 @@ final class RebuildMonitor {
         /** By relay, because one that is cut off from the others sees only some of the replicas. */
         final Map<String, Long> usableSinceNanos = new HashMap<>();
 
-        boolean ready;
+        /** A replica that fails again and again, as on a full disk, would restart the timeout each time it reopens. */
+final Set<Copy> failedCopies = new HashSet<>();
+
+boolean ready;
         boolean observed;
     }
 
@@ -171,12 +179,12 @@ final class RebuildMonitor {
         boolean complete = true;
         for (ShardId shard : index.listShards(target)) {
             List<String> nodes = target.listReplicaNodes(status.region(), shard.shardNumber());
-            List<ReplicaStatus> liveCopies = nodes.stream()
-                    .flatMap(node -> Optional.ofNullable(
-                            replicas.getOrDefault(shard, Map.of()).get(node))
-                            .stream())
-                    .filter(replica -> replica.state() != ReplicaStatus.State.FAILED)
-                    .toList();
+List<ReplicaStatus> liveCopies = new ArrayList<>();
+replicas.getOrDefault(shard, Map.of()).forEach((node, replica) -> {
+ Copy copy = new Copy(shard, node);
+ if (replica.state() == ReplicaStatus.State.FAILED) { build.failedCopies.add(copy); }
+ if (nodes.contains(node) && (isCurrent(replica, target) || !build.failedCopies.contains(copy))) { liveCopies.add(replica); }
+});
             usable &= (nodes.isEmpty() || !liveCopies.isEmpty())
                     && liveCopies.stream().allMatch(replica -> isCurrent(replica, target));
             complete &= liveCopies.size() == nodes.size();
