@@ -41,7 +41,8 @@ class ClusterConfigPropertyTest {
     @Provide
     Arbitrary<String> generateNames() {
         return Arbitraries.oneOf(
-                Arbitraries.of("null", "Null", "NULL", "true", "no", "0x1F", "010", "1e3", "1.50", "1_000", "2027-01-06"),
+                Arbitraries.of(
+                        "null", "Null", "NULL", "true", "no", "0x1F", "010", "1e3", "1.50", "1_000", "2027-01-06"),
                 Arbitraries.strings().withChars("az09._-").ofMaxLength(8).map("0"::concat));
     }
 
@@ -49,7 +50,9 @@ class ClusterConfigPropertyTest {
     Arbitrary<String> generateValues() {
         return Arbitraries.oneOf(
                 generateNames(),
-                Arbitraries.strings().withChars("a1 \n\t:#,-?&*!|>'\"%@[]{}~\\é").ofMaxLength(5));
+                Arbitraries.strings()
+                        .withChars("a1 \n\t:#,-?&*!|>'\"%@[]{}~\\é")
+                        .ofMaxLength(5));
     }
 
     private static ClusterConfig parseYaml(String yaml) {
@@ -60,7 +63,14 @@ class ClusterConfigPropertyTest {
         List<NodeSpec> nodes = new ArrayList<>();
         for (int i = 0; i < 3; i++) {
             nodes.add(new NodeSpec(
-                    name + "-".repeat(i), name, List.of(Role.values()), name, 10 + i, 20 + i, 30 + i, Map.of(name, 40 + i)));
+                    name + "-".repeat(i),
+                    name,
+                    List.of(Role.values()),
+                    name,
+                    10 + i,
+                    20 + i,
+                    30 + i,
+                    Map.of(name, 40 + i)));
         }
         return new ClusterConfig(name, new Topology(name, nodes), new Settings(Map.of("a.b", settingValue)));
     }

@@ -52,7 +52,9 @@ class RequestParsersTest {
         }
 
         assertThat(lines)
-                .isEqualTo(List.of(text.split("\n", -1)).stream().map(String::strip).toList());
+                .isEqualTo(List.of(text.split("\n", -1)).stream()
+                        .map(String::strip)
+                        .toList());
     }
 
     @Property

@@ -1,8 +1,5 @@
 package dev.tidemark.home.leader;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.ArrayList;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Catalog;
@@ -17,12 +14,15 @@ import dev.tidemark.home.api.RebuildStatus.State;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.flow.CommitTimeline;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /** Follows the regions' progress on target generations, and derives cutovers and failures. Confined to the loop. */
@@ -37,7 +37,7 @@ final class RebuildMonitor {
 
     private record Copy(ShardId shard, String node) {}
 
-/** One region's work on one generation. */
+    /** One region's work on one generation. */
     private static final class Build {
         long documentsDone;
         long documentsTotal;
@@ -48,9 +48,9 @@ final class RebuildMonitor {
         final Map<String, Long> usableSinceNanos = new HashMap<>();
 
         /** A replica that fails again and again, as on a full disk, would restart the timeout each time it reopens. */
-final Set<Copy> failedCopies = new HashSet<>();
+        final Set<Copy> failedCopies = new HashSet<>();
 
-boolean ready;
+        boolean ready;
         boolean observed;
     }
 
@@ -179,12 +179,16 @@ boolean ready;
         boolean complete = true;
         for (ShardId shard : index.listShards(target)) {
             List<String> nodes = target.listReplicaNodes(status.region(), shard.shardNumber());
-List<ReplicaStatus> liveCopies = new ArrayList<>();
-replicas.getOrDefault(shard, Map.of()).forEach((node, replica) -> {
- Copy copy = new Copy(shard, node);
- if (replica.state() == ReplicaStatus.State.FAILED) { build.failedCopies.add(copy); }
- if (nodes.contains(node) && (isCurrent(replica, target) || !build.failedCopies.contains(copy))) { liveCopies.add(replica); }
-});
+            List<ReplicaStatus> liveCopies = new ArrayList<>();
+            replicas.getOrDefault(shard, Map.of()).forEach((node, replica) -> {
+                Copy copy = new Copy(shard, node);
+                if (replica.state() == ReplicaStatus.State.FAILED) {
+                    build.failedCopies.add(copy);
+                }
+                if (nodes.contains(node) && (isCurrent(replica, target) || !build.failedCopies.contains(copy))) {
+                    liveCopies.add(replica);
+                }
+            });
             usable &= (nodes.isEmpty() || !liveCopies.isEmpty())
                     && liveCopies.stream().allMatch(replica -> isCurrent(replica, target));
             complete &= liveCopies.size() == nodes.size();

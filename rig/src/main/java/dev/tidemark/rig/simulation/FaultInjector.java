@@ -107,6 +107,8 @@ final class FaultInjector {
 
     private void disturbMessages() {
         cluster.getNetwork()
+                .setMaxReorderDelay(Duration.ofMillis(Scenario.selectElement(random, List.of(30, 300, 3_000))));
+        cluster.getNetwork()
                 .setMessageFaults(
                         new MessageFaults(random.nextDouble(0.5), random.nextDouble(0.3), random.nextDouble(0.1)));
         scheduleUndo(3, () -> cluster.getNetwork().setMessageFaults(MessageFaults.NONE));

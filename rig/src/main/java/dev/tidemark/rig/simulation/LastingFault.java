@@ -22,6 +22,11 @@ final class LastingFault {
     private static final Logger LOG = LoggerFactory.getLogger(LastingFault.class);
     private static final Duration MAX_LAG = Duration.ofSeconds(3);
 
+    /** Outlasts every lease, and the time for which relays keep the log of a silent node. */
+    private static final Duration LONG_FAULT_DURATION = Duration.ofSeconds(65);
+
+    private static final int LONG_FAULT_ODDS = 30;
+
     private enum Kind {
         DEAD_NODE,
         PAUSED_NODE,
@@ -71,6 +76,9 @@ final class LastingFault {
                 throw new AssertionError("progress: region " + region + " is not current during " + description
                         + cluster.describeState());
             }
+        }
+        if (cluster.getRandom().nextInt(LONG_FAULT_ODDS) == 0) {
+            cluster.getSimulation().runFor(LONG_FAULT_DURATION);
         }
         LOG.info("ending the lasting fault");
         undoActions.forEach(Runnable::run);

@@ -5,14 +5,34 @@ import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Message;
 import dev.tidemark.transport.Request;
+import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 
-/** Applies a defect to what one role sends, and shows the result to the checkers. */
-record ObservedEndpoint(Endpoint delegate, Defect defect, Checkers checkers) implements Endpoint {
+/** Applies a defect to what one role sends, shows the result to the checkers, and detects failures with a delay. */
+final class ObservedEndpoint implements Endpoint {
+    private static final long MAX_DETECTION_DELAY_NANOS = Duration.ofMillis(400).toNanos();
+
+    private record Verdict(boolean responsive, long expiryNanos) {}
+
+    private final Endpoint delegate;
+    private final Simulation simulation;
+    private final Defect defect;
+    private final Checkers checkers;
+    private final Map<String, Verdict> verdicts = new HashMap<>();
+
+    ObservedEndpoint(Endpoint delegate, SimulatedCluster cluster) {
+        this.delegate = delegate;
+        simulation = cluster.getSimulation();
+        defect = cluster.getDefect();
+        checkers = cluster.getCheckers();
+    }
+
     @Override
     public Address getAddress() {
         return delegate.getAddress();
@@ -54,6 +74,13 @@ record ObservedEndpoint(Endpoint delegate, Defect defect, Checkers checkers) imp
 
     @Override
     public boolean isResponsive(String node) {
-        return delegate.isResponsive(node);
+        Verdict verdict = verdicts.get(node);
+        if (verdict == null || verdict.expiryNanos() <= simulation.getNanoTime()) {
+            verdict = new Verdict(
+                    delegate.isResponsive(node),
+                    simulation.getNanoTime() + simulation.getRandom().nextLong(MAX_DETECTION_DELAY_NANOS));
+            verdicts.put(node, verdict);
+        }
+        return verdict.responsive();
     }
 }

@@ -25,6 +25,9 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
         for (String region : REGIONS.subList(0, random.nextInt(4) == 0 ? 3 : 2)) {
             addRegion(nodes, region, random.nextInt(3) == 0);
         }
+        if (random.nextInt(6) == 0) {
+            nodes.add(new NodeSpec("eu-leaf", "eu", List.of(Role.RELAY), "", 0, 0, 0, Map.of()));
+        }
         Map<String, String> settings = new TreeMap<>();
         settings.put("timer_scale", selectElement(random, List.of("1", "2", "2", "2", "3")));
         settings.put("tick_interval", selectElement(random, List.of("100ms", "250ms")));

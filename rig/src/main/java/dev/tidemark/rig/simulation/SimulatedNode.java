@@ -11,7 +11,6 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.Simulation;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -77,14 +76,17 @@ final class SimulatedNode {
 
     void startProcess() {
         for (Role role : spec.roles()) {
-            RoleContext context = createContext(role);
-            Executor diskExecutor = createExecutor(context, 6);
+            RoleContext direct = cluster.getNetwork()
+                    .startRole(spec.name(), role, cluster.getScenario().settings());
+            RoleLoop loop = new RoleLoop(direct.loop(), direct.random(), () -> slowDisk ? SLOW_DISK_FACTOR : 1);
+            RoleContext context = wrapContext(direct, loop);
+            Executor diskExecutor = loop.createExecutor(6);
             switch (role) {
                 case LOG -> cluster.getLogGroup().addMember(new LogNode(context, cluster, disks, diskExecutor));
                 case RELAY -> relay = startRelay(context, diskExecutor);
                 case INDEX -> {
                     IndexExecutors executors = new IndexExecutors(
-                            createExecutor(context, 15), createExecutor(context, 100), createExecutor(context, 20));
+                            loop.createExecutor(15), loop.createExecutor(100), loop.createExecutor(20));
                     index = new IndexNode(context, disks.replicas, executors, cluster.getCheckers());
                 }
                 case GATEWAY -> gateway = new GatewayNode(context, cluster.getCheckers());
@@ -104,25 +106,15 @@ final class SimulatedNode {
                         cluster.getCheckers()));
     }
 
-    private RoleContext createContext(Role role) {
-        RoleContext context = cluster.getNetwork()
-                .startRole(spec.name(), role, cluster.getScenario().settings());
+    private RoleContext wrapContext(RoleContext context, RoleLoop loop) {
         return new RoleContext(
                 spec,
                 context.membership(),
                 context.settings(),
-                new ObservedEndpoint(context.endpoint(), cluster.getDefect(), cluster.getCheckers()),
-                context.loop(),
+                new ObservedEndpoint(context.endpoint(), cluster),
+                loop,
                 context.random(),
                 context.metrics());
-    }
-
-    /** Tasks start after a random delay, so that they run in any order. */
-    private Executor createExecutor(RoleContext context, int maxDelayMs) {
-        return task -> {
-            long delayNanos = context.random().nextLong(maxDelayMs * 1_000_000L);
-            context.loop().schedule(Duration.ofNanos(slowDisk ? SLOW_DISK_FACTOR * delayNanos : delayNanos), task);
-        };
     }
 
     private record CheckedObserver(NodeSpec relay, RelayObserver delegate, Checkers checkers) implements RelayObserver {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -34,7 +35,6 @@ public final class SimulatedNetwork {
     private static final long LOCAL_DELAY_NANOS = Duration.ofMillis(1).toNanos() / 4;
     private static final long WAN_DELAY_NANOS = Duration.ofMillis(60).toNanos();
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
-    private static final long MAX_REORDER_DELAY_NANOS = Duration.ofMillis(30).toNanos();
 
     /** The ratios of messages that are delayed, delivered twice and lost. A request is never delivered twice. */
     public record MessageFaults(double reorderRatio, double duplicateRatio, double dropRatio) {
@@ -46,6 +46,7 @@ public final class SimulatedNetwork {
     private final Map<String, String> regionsByNode = new HashMap<>();
     private final Map<String, Simulation.ProcessLoop> loops = new HashMap<>();
     private final Map<Address, SimulatedEndpoint> endpoints = new HashMap<>();
+    private long maxReorderDelayNanos = Duration.ofMillis(30).toNanos();
     private MessageFaults faults = MessageFaults.NONE;
     private BiPredicate<String, String> blocked = (_, _) -> false;
 
@@ -76,6 +77,10 @@ public final class SimulatedNetwork {
         return loops.computeIfAbsent(node, simulation::createLoop);
     }
 
+    public void setMaxReorderDelay(Duration delay) {
+        maxReorderDelayNanos = delay.toNanos();
+    }
+
     public void setMessageFaults(MessageFaults faults) {
         this.faults = faults;
     }
@@ -85,8 +90,8 @@ public final class SimulatedNetwork {
         this.blocked = blocked;
     }
 
-    /** Runs {@code arrival} after the route's delay, unless a hop loses the message. */
-    private void transmit(String source, Address destination, Runnable arrival) {
+    /** Runs {@code arrival} after the route's delay, or {@code onLoss} if a hop loses the message. */
+    private void transmit(String source, Address destination, Runnable arrival, Runnable onLoss) {
         List<String> hops = new ArrayList<>(destination.via());
         hops.add(destination.node());
         long delayNanos = 0;
@@ -95,12 +100,13 @@ public final class SimulatedNetwork {
             boolean forwarderDown =
                     !hop.equals(destination.node()) && !getProcess(hop).isRunning();
             if (forwarderDown || blocked.test(previous, hop) || drawEvent(faults.dropRatio())) {
+                onLoss.run();
                 return;
             }
             boolean sameRegion = regionsByNode.getOrDefault(previous, "").equals(regionsByNode.get(hop));
             delayNanos += sameRegion ? LOCAL_DELAY_NANOS : WAN_DELAY_NANOS;
             if (drawEvent(faults.reorderRatio())) {
-                delayNanos += simulation.getRandom().nextLong(MAX_REORDER_DELAY_NANOS);
+                delayNanos += simulation.getRandom().nextLong(maxReorderDelayNanos);
             }
             previous = hop;
         }
@@ -131,9 +137,9 @@ public final class SimulatedNetwork {
 
         @Override
         public void send(Address destination, Lane lane, Message message) {
-            deliver(destination, message, _ -> {});
+            deliver(destination, message, _ -> {}, () -> {});
             if (drawEvent(faults.duplicateRatio())) {
-                deliver(destination, message, _ -> {});
+                deliver(destination, message, _ -> {}, () -> {});
             }
         }
 
@@ -147,7 +153,10 @@ public final class SimulatedNetwork {
                 loop.execute(() -> result.completeExceptionally(new CallException(firstHop + " is down", false)));
                 return result;
             }
-            watchCall(result, firstHop, timeout);
+            // A connection loses a message only by breaking, which the caller notices unless it is past a forwarder.
+            AtomicBoolean lost = new AtomicBoolean();
+            Runnable onLoss = () -> lost.set(destination.via().isEmpty());
+            watchCall(result, firstHop, timeout, lost);
             deliver(
                     destination,
                     request,
@@ -156,8 +165,13 @@ public final class SimulatedNetwork {
                                 ? () -> result.complete(
                                         request.getResponseType().cast(response))
                                 : () -> result.completeExceptionally(requireApiException(failure));
-                        transmit(destination.node(), getReplyAddress(destination), () -> loop.execute(completion));
-                    }));
+                        transmit(
+                                destination.node(),
+                                getReplyAddress(destination),
+                                () -> loop.execute(completion),
+                                onLoss);
+                    }),
+                    onLoss);
             return result;
         }
 
@@ -189,28 +203,36 @@ public final class SimulatedNetwork {
         }
 
         /** Fails the call at its timeout, or sooner once the connection to {@code firstHop} counts as lost. */
-        private void watchCall(CompletableFuture<?> result, String firstHop, Duration timeout) {
+        private void watchCall(CompletableFuture<?> result, String firstHop, Duration timeout, AtomicBoolean lost) {
             Simulation.ProcessLoop peer = getProcess(firstHop);
             boolean last = timeout.compareTo(CONNECTION_TIMEOUT) <= 0;
             EventLoop.Timer timer = loop.schedule(last ? timeout : CONNECTION_TIMEOUT, () -> {
-                if (last || peer.isKilled() || !isResponsive(firstHop)) {
+                if (last || lost.get() || peer.isKilled() || !isResponsive(firstHop)) {
                     result.completeExceptionally(new CallException(last ? "timeout" : "connection lost", true));
                 } else {
-                    watchCall(result, firstHop, timeout.minus(CONNECTION_TIMEOUT));
+                    watchCall(result, firstHop, timeout.minus(CONNECTION_TIMEOUT), lost);
                 }
             });
             result.whenComplete((_, _) -> timer.cancel());
         }
 
-        private void deliver(Address destination, Object payload, Consumer<CompletableFuture<?>> responder) {
-            transmit(address.node(), destination, () -> {
-                SimulatedEndpoint receiver = endpoints.get(new Address(destination.node(), destination.role()));
-                Consumer<Delivery> handler = receiver == null ? null : receiver.handlers.get(payload.getClass());
-                if (receiver != null && handler != null) {
-                    receiver.loop.execute(
-                            () -> handler.accept(new Delivery(getReplyAddress(destination), payload, responder)));
-                }
-            });
+        private void deliver(
+                Address destination, Object payload, Consumer<CompletableFuture<?>> responder, Runnable onLoss) {
+            transmit(
+                    address.node(),
+                    destination,
+                    () -> {
+                        SimulatedEndpoint receiver = endpoints.get(new Address(destination.node(), destination.role()));
+                        Consumer<Delivery> handler =
+                                receiver == null ? null : receiver.handlers.get(payload.getClass());
+                        if (receiver != null && handler != null) {
+                            receiver.loop.execute(() ->
+                                    handler.accept(new Delivery(getReplyAddress(destination), payload, responder)));
+                        } else {
+                            onLoss.run();
+                        }
+                    },
+                    onLoss);
         }
 
         private Address getReplyAddress(Address destination) {

@@ -6,7 +6,8 @@ import java.util.regex.Pattern;
 
 /** Parses distances and their units. */
 public final class Distances {
-    private static final Pattern DISTANCE = Pattern.compile("([-+]?(?:\\d{1,40}\\.?\\d{0,40}|\\.\\d{1,40})(?:[eE][-+]?\\d{1,2})?) ?([a-zA-Z]*)");
+    private static final Pattern DISTANCE =
+            Pattern.compile("([-+]?(?:\\d{1,40}\\.?\\d{0,40}|\\.\\d{1,40})(?:[eE][-+]?\\d{1,2})?) ?([a-zA-Z]*)");
 
     private Distances() {}
 

@@ -29,9 +29,8 @@ class QueryValueParsersTest {
 
     @Property
     void roundsToAnIntervalThatContainsTheDate(
-            @ForAll @LongRange(max = MAX_MILLIS) long millis,
-            @ForAll @IntRange(max = 6) int unitIndex) {
-char unit = "yMwdhms".charAt(unitIndex);
+            @ForAll @LongRange(max = MAX_MILLIS) long millis, @ForAll @IntRange(max = 6) int unitIndex) {
+        char unit = "yMwdhms".charAt(unitIndex);
         DateMath math = new DateMath(DateFormat.DEFAULT, ZoneId.of("Europe/Berlin"), millis);
         long first = math.evaluateMillis("now/" + unit, false);
         long last = math.evaluateMillis("now/" + unit, true);
@@ -86,7 +85,8 @@ char unit = "yMwdhms".charAt(unitIndex);
 
     @Provide
     Arbitrary<String> generateText() {
-        return Arbitraries.of("now", "2027-01-06", "||", "/", "+", "-", "1", "999999999", "e", ".", "y", "km", "%", "<", " ")
+        return Arbitraries.of(
+                        "now", "2027-01-06", "||", "/", "+", "-", "1", "999999999", "e", ".", "y", "km", "%", "<", " ")
                 .list()
                 .ofMaxSize(5)
                 .map(tokens -> String.join("", tokens));
