@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Units;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterOptions;
@@ -9,6 +10,8 @@ import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -89,6 +92,41 @@ final class LocalCommand {
     @Command(name = "kill", description = "Ends a node with SIGKILL.")
     void killNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE") String node) {
         directory.attachCluster().killNode(node);
+    }
+
+    @Command(name = "stop", description = "Stops a node gracefully, with SIGTERM.")
+    void stopNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE") String node) {
+        directory.attachCluster().stopNode(node);
+    }
+
+    @Command(name = "add", description = "Adds a node to DIR/cluster.yaml and starts it. Then run 'cluster add'.")
+    void addNode(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "NODE") String node,
+            @Option(names = "--region", required = true, paramLabel = "REGION") String region,
+            @Option(names = "--roles", required = true, split = ",", paramLabel = "ROLE") List<Role> roles) {
+        directory.attachCluster().addNode(node, region, roles);
+    }
+
+    @Command(
+            name = "add-region",
+            description = "Is 'add' for the three nodes of a new region. Then run 'cluster add-region'.")
+    void addRegion(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "REGION") String region,
+            @Option(
+                            names = "--rtt",
+                            defaultValue = "150ms",
+                            paramLabel = "DURATION",
+                            description = "The round trip to every other region (default: ${DEFAULT-VALUE}).")
+                    Duration roundTrip) {
+        directory.attachCluster().addRegion(region, roundTrip);
+    }
+
+    @Command(name = "remove", description = "Stops nodes that the cluster has removed, and deletes their data.")
+    void removeNodes(
+            @Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE", arity = "1..*") List<String> nodes) {
+        directory.attachCluster().removeNodes(nodes);
     }
 
     @Command(name = "pause", description = "Pauses a node with SIGSTOP.")

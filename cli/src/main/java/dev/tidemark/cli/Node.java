@@ -6,12 +6,15 @@ import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.gateway.GatewayRole;
 import dev.tidemark.gateway.monitoring.MetricsService;
 import dev.tidemark.home.HomeRole;
 import dev.tidemark.index.IndexRole;
 import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.TopologyGossip;
 import dev.tidemark.transport.netty.NettyTransport;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -27,15 +30,23 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The roles of one node, and what they share: the data directory, the transport, the membership and the metrics. */
 final class Node implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+    /**
+     * How long a stopped log node keeps refusing writes that are on their way to it. The gateway resends a refused write,
+     * but must report one whose connection closed as unknown.
+     */
+    private static final Duration REFUSAL_PERIOD = Duration.ofSeconds(1);
 
     /** The resource that was opened last is first. */
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
@@ -46,20 +57,31 @@ final class Node implements AutoCloseable {
         MeterRegistry metrics = createMeterRegistry(dataDirectory);
         MetricsService metricsService = new MetricsService();
         resources.push(metricsService);
-        Membership membership = new Membership(config.topology());
+
+        Disk disk = new FileDisk(dataDirectory);
+        Membership membership = TopologyGossip.loadMembership(disk, config.topology(), spec.name());
         NettyTransport transport = NettyTransport.start(
                 new NettyTransport.Identity(config.clusterId(), spec), membership, config.settings(), metrics);
         resources.push(transport);
-        for (Role role : spec.roles().stream().sorted().toList()) {
+        BiFunction<String, Role, RoleContext> contextFactory = (threadName, role) -> {
             ThreadEventLoop loop =
-                    new ThreadEventLoop(role.toString(), config.settings().get(CoreSettings.TIMER_SCALE));
+                    new ThreadEventLoop(threadName, config.settings().get(CoreSettings.TIMER_SCALE));
             resources.push(loop);
             // Epoch and member ids come from this generator, so two processes must not share a seed.
             SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-            RoleContext context = new RoleContext(
+            return new RoleContext(
                     spec, membership, config.settings(), transport.getEndpoint(role), loop, random, metrics);
+        };
+        if (spec.hasRole(Role.LOG)) {
+            resources.push(() -> Thread.sleep(REFUSAL_PERIOD));
+        }
+        TopologyGossip.start(contextFactory.apply("topology", TopologyGossip.getGossipRole(spec)), disk);
+        // The roles close in reverse: the gateway finishes its requests while the node's other roles still serve them.
+        for (Role role : spec.roles().stream().sorted().toList()) {
+            RoleContext context = contextFactory.apply(role.toString(), role);
             metricsService.registerHandler(context);
             resources.push(startRole(role, context, dataDirectory.resolve(role.toString())));
+            resources.push(() -> transport.refuseMessages(role));
         }
         LOGGER.info("Node [{}] of region [{}] started with roles {}", spec.name(), spec.region(), spec.roles());
     }

@@ -2,8 +2,8 @@ package dev.tidemark.cli;
 
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Settings;
-import dev.tidemark.home.consensus.RaftReplicatedLog;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,8 +35,8 @@ final class NodeCommand implements Callable<Integer> {
 
     @Option(
             names = "--force-recovery",
-            description = "Lets a log node finish this recovery without all the answers that it needs. "
-                    + "If its disk is not current, acknowledged writes can be lost.")
+            description = "Lets a log node or a relay finish this recovery without all the answers that it needs. "
+                    + "If its disk is not current, acknowledged writes can be lost and the read point can decrease.")
     boolean forceRecovery;
 
     @Override
@@ -69,7 +69,7 @@ final class NodeCommand implements Callable<Integer> {
 
     private static ClusterConfig enableForcedRecovery(ClusterConfig config) {
         Map<String, String> values = new TreeMap<>(config.settings().values());
-        values.put(RaftReplicatedLog.FORCE_RECOVERY.key(), "true");
+        values.put(RecoveryOverride.FORCE_RECOVERY.key(), "true");
         return new ClusterConfig(config.clusterId(), config.topology(), new Settings(values));
     }
 

@@ -32,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DemoCommand.class,
             LoadCommand.class,
             StatusCommand.class,
+            ClusterCommand.class,
             RebuildCommand.class,
             VerifyCommand.class,
             SimulateCommand.class,

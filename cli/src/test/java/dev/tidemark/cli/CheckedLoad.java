@@ -9,6 +9,7 @@ import dev.tidemark.rig.client.RestTarget;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,11 +18,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JsonNode;
 
@@ -58,6 +61,7 @@ final class CheckedLoad implements AutoCloseable {
     private final AtomicLong savedSeqNo = new AtomicLong();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> tasks = new ArrayList<>();
+    private final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
     private volatile boolean stopped;
 
     /** Creates {@code index} with three shards, and starts to write through the gateways of {@code writeRegion}. */
@@ -85,6 +89,13 @@ final class CheckedLoad implements AutoCloseable {
                         assertThat(watermarksByRegion.get(region)).as(region).isGreaterThanOrEqualTo(targetSeqNo);
                     }
                 });
+    }
+
+    /** Returns the requests that have failed since the last call. The load itself retries or skips them. */
+    List<String> drainFailures() {
+        List<String> drained = new ArrayList<>();
+        failures.drainTo(drained);
+        return drained;
     }
 
     /** Stops the load, and checks that every region comes to hold exactly the saved documents. */
@@ -151,13 +162,17 @@ final class CheckedLoad implements AutoCloseable {
                     "", pendingWrites.stream().map(Write::toBulkLines).toList());
             RestRequest request =
                     RestRequest.createBulk("/" + index + "/_bulk", lines.getBytes(StandardCharsets.UTF_8));
-            JsonNode items = target.executeWithRetries(request.withTimeout(ATTEMPT_TIMEOUT), TestCluster.TIMEOUT)
-                    .requireJson()
-                    .required("items");
+            RestResponse response = tryRequest(target, request);
+            if (response == null) {
+                RestTarget.sleepBeforeRetry(attempt);
+                continue;
+            }
+            JsonNode items = response.requireJson().required("items");
             List<Write> unsavedWrites = new ArrayList<>();
             for (int i = 0; i < pendingWrites.size(); i++) {
                 JsonNode item = items.get(i).iterator().next();
                 if (RestTarget.isRetryable(item.required("status").asInt())) {
+                    failures.add(Instant.now() + " " + item);
                     unsavedWrites.add(pendingWrites.get(i));
                 } else {
                     recordSavedWrite(pendingWrites.get(i), item);
@@ -185,14 +200,8 @@ final class CheckedLoad implements AutoCloseable {
         Map<String, Long> previousVersions = Map.of();
         Set<String> deletedIds = new HashSet<>();
         for (; !stopped; Thread.sleep(5 * PAUSE_MILLIS)) {
-            RestResponse response;
-            try {
-                response = cluster.getTarget(region)
-                        .execute(RestRequest.create("GET", getSearchPath()).withTimeout(ATTEMPT_TIMEOUT));
-            } catch (RequestFailedException gatewayFailure) {
-                continue;
-            }
-            if (response.status() == 503) {
+            RestResponse response = tryRequest(cluster.getTarget(region), RestRequest.create("GET", getSearchPath()));
+            if (response == null) {
                 continue;
             }
             JsonNode body = response.requireJson();
@@ -213,6 +222,21 @@ final class CheckedLoad implements AutoCloseable {
             checkSavedWrites(region, watermark, versions);
             previousVersions = versions;
             watermarksByRegion.put(region, watermark);
+        }
+        return null;
+    }
+
+    /** Returns null, and records the failure, if the gateway is unreachable or unavailable. */
+    private RestResponse tryRequest(RestTarget target, RestRequest request) throws IOException {
+        try {
+            RestResponse response = target.execute(request.withTimeout(ATTEMPT_TIMEOUT));
+            boolean read = request.method().equals("GET");
+            if (read ? response.status() != 503 : !RestTarget.isRetryable(response.status())) {
+                return response;
+            }
+            failures.add(Instant.now() + " " + request.method() + " " + response.describe());
+        } catch (RequestFailedException e) {
+            failures.add(Instant.now() + " " + request.method() + " " + e);
         }
         return null;
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +33,15 @@ final class TestCluster implements AutoCloseable {
 
     private final LocalCluster processes;
     private final RestClient client = new RestClient(1, Credentials.NONE);
-    private final Map<String, RestTarget> targetsByRegion = new LinkedHashMap<>();
+    private final Map<String, RestTarget> targetsByRegion = Collections.synchronizedMap(new LinkedHashMap<>());
 
     private TestCluster(LocalCluster processes) {
         this.processes = processes;
+        refreshTargets();
+    }
+
+    /** Reads the gateways of each region again, after nodes were added or removed. */
+    void refreshTargets() {
         processes
                 .getEndpoints()
                 .regions()

@@ -96,7 +96,7 @@ class ToolCommandsIT {
         assertThat(runCommand(0, "rebuild --index items --abort", url)).contains("aborted");
     }
 
-    private static String runCommand(int expectedExitCode, String words, String... furtherArguments) {
+    static String runCommand(int expectedExitCode, String words, String... furtherArguments) {
         List<String> arguments = new ArrayList<>(List.of(words.split(" ", -1)));
         arguments.addAll(List.of(furtherArguments));
         StringWriter output = new StringWriter();

@@ -8,6 +8,7 @@ import dev.tidemark.gateway.admin.ClusterRoutes;
 import dev.tidemark.gateway.admin.HealthRoutes;
 import dev.tidemark.gateway.admin.HomeCalls;
 import dev.tidemark.gateway.admin.IndexRoutes;
+import dev.tidemark.gateway.admin.MembershipRoutes;
 import dev.tidemark.gateway.admin.RebuildRoutes;
 import dev.tidemark.gateway.admin.SettingsRoutes;
 import dev.tidemark.gateway.http.HttpServer;
@@ -54,6 +55,7 @@ public final class GatewayRole implements AutoCloseable {
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());
         routes.addAll(new SettingsRoutes(homeCalls, RUNTIME_SETTINGS).listRoutes());
+        routes.addAll(new MembershipRoutes(homeCalls, context.settings()).listRoutes());
         verification = new VerifyRoutes(context, home);
         routes.addAll(verification.listRoutes());
         InetSocketAddress address = new InetSocketAddress(

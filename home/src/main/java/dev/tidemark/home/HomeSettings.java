@@ -34,6 +34,9 @@ public final class HomeSettings {
     public static final Setting<Map<String, Integer>> REPLICAS_BY_REGION =
             new Setting<>("index.replicas_by_region", "", HomeSettings::parseReplicaCounts);
 
+    /** No shard of a region moves while this many of its replicas are being copied or are behind. */
+    public static final Setting<Integer> MAX_CONCURRENT_MOVES = Setting.ofInt("placement.max_concurrent_moves", 2, 1);
+
     private HomeSettings() {}
 
     private static Map<String, Integer> parseReplicaCounts(String text) {

@@ -109,7 +109,8 @@ public final class ExchangeClient {
         }
 
         private void evaluateMajority(RegisterValue first, RegisterValue second, Tick candidate, boolean writeBack) {
-            // A relay that has restarted since its reply may have lost the value that it confirmed.
+            // A relay that has restarted since its reply may have lost the value that it confirmed. One that has
+            // been replaced misses the points that its successor confirms.
             if (first.isFencedBy(second) || second.isFencedBy(first) || finished.get()) {
                 return;
             }

@@ -4,7 +4,9 @@ import dev.tidemark.channel.readpoint.RegisterProtocol.Exchange;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterMerge;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.transport.Address;
@@ -19,14 +21,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One relay's part of the max-register, with its restart rule (I9). Any disk may be an old copy, so after every start
  * the register answers only at or above a floor that covers all points published before. The floor comes from merging
- * both other registers, or from home's commit position. Confined to the loop.
+ * both other registers, or from home's commit position.
+ *
+ * <p>A relay that replaces another needs the merge, which also stores the new voting set on both peers. Every majority of
+ * the old set includes one of them, so from then on a gateway discards the replies of the old relay, whatever that relay
+ * and the gateway believe. {@code models/relay_replacement.pml} checks this. Confined to the loop.
  */
 final class MaxRegister {
     private static final Logger LOG = LoggerFactory.getLogger(MaxRegister.class);
@@ -46,11 +51,17 @@ final class MaxRegister {
     private Tick syncedTick = Tick.ZERO;
     private long floorSeqNo = UNKNOWN_FLOOR;
     private long minimumIncarnation;
+    private boolean forced;
+    private boolean merged;
+
+    /** The register after the merge, or -1 before. A joining relay takes no floor below it. */
+    private long mergedSeqNo = -1;
 
     MaxRegister(RoleContext context, Disk disk, Executor diskExecutor, FreshnessTracker freshness) {
         this.context = context;
         this.localNode = context.node().name();
         this.freshness = freshness;
+        forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
         store = new RegisterStore(disk, diskExecutor, context.loop(), this::pollWaitingRequests);
     }
 
@@ -60,9 +71,44 @@ final class MaxRegister {
             // The reply must follow the fence: a value read before it could miss a point that is then published with
             // a reply of the sender's previous incarnation.
             store.raise(Tick.ZERO, Map.of(sender.node(), request.incarnation()));
-            return respondWhen(() -> store.getDurableState().getIncarnation(sender.node()) >= request.incarnation());
+            observeVotingSet(request.votingSet());
+            return respondWhen(() -> store.getDurableState().getIncarnation(sender.node()) >= request.incarnation()
+                    && store.getDurableState().votingSet().version()
+                            >= request.votingSet().version());
         });
-        context.loop().execute(() -> mergePeers(0));
+        VotingSet storedSet = getVotingSet();
+        context.loop().execute(() -> mergePeers(storedSet, 0));
+    }
+
+    VotingSet getVotingSet() {
+        return store.getPendingState().votingSet();
+    }
+
+    boolean isVoting() {
+        return getVotingSet().findVoter(localNode).isPresent();
+    }
+
+    boolean isJoining() {
+        return localNode.equals(getVotingSet().joiningRelay());
+    }
+
+    /** Takes the set of a catalog or of a peer. A configuration file is no source, because it may name any relays. */
+    void observeVotingSet(VotingSet votingSet) {
+        VotingSet previous = getVotingSet();
+        if (votingSet.version() <= previous.version()) {
+            return;
+        }
+        store.raiseVotingSet(votingSet);
+        if (!votingSet.findVoter(localNode).equals(previous.findVoter(localNode))) {
+            LOG.info("the voting relays are {}", votingSet.listRelays());
+            // A floor covers only the points that were published before it was taken, or while this relay voted.
+            floorSeqNo = UNKNOWN_FLOOR;
+            mergedSeqNo = -1;
+            merged = false;
+        }
+        if (!merged) {
+            mergePeers(votingSet, 0);
+        }
     }
 
     RegisterStore getStore() {
@@ -88,8 +134,15 @@ final class MaxRegister {
         pollWaitingRequests();
     }
 
+    /** Takes a commit position of home. It does not bound the points of a replaced relay that is not fenced yet. */
+    void offerHomeFloor(long seqNo) {
+        if (isVoting() && (!isJoining() || mergedSeqNo >= 0)) {
+            lowerFloor(Math.max(seqNo, mergedSeqNo));
+        }
+    }
+
     /** Takes a bound on all points published before this process started. The lowest bound serves soonest. */
-    void offerFloor(long seqNo) {
+    private void lowerFloor(long seqNo) {
         if (floorSeqNo == UNKNOWN_FLOOR) {
             LOG.info("the read point resumes at or after seq_no {}", seqNo);
         }
@@ -149,51 +202,75 @@ final class MaxRegister {
                 localNode,
                 state.tick(),
                 state.incarnations(),
+                getVotingSet(),
                 !state.hasPublishedTick(),
                 freshness.findLagNanos(state.tick()));
     }
 
-    /** Round 0 learns the previous incarnation number; the next round stores a higher one on both peers. */
-    private void mergePeers(long incarnation) {
-        List<String> peers = context
-                .getTopology()
-                .listVotingRelays(context.node().region())
-                .stream()
-                .filter(relay -> !relay.equals(localNode))
-                .toList();
-        List<RegisterValue> values = new ArrayList<>(List.of(readValue()));
-        for (String peer : peers) {
-            mergePeer(peer, incarnation, value -> {
-                values.add(value);
-                if (values.size() <= peers.size()) {
-                    return;
-                }
-                if (incarnation == 0) {
-                    mergePeers(store.getPendingState().getIncarnation(localNode) + 1);
-                    return;
-                }
-                minimumIncarnation = incarnation;
-                // Two empty registers may be the majority that held the point. Then only home can bound it.
-                if (values.stream().filter(RegisterValue::empty).count() < 2) {
-                    offerFloor(store.getPendingState().tick().seqNo());
-                }
-            });
+    /**
+     * Round 0 learns the previous incarnation number; the next round stores a higher one on both peers. A newer voting set
+     * ends the merge, because a replaced peer may lack the point.
+     */
+    private void mergePeers(VotingSet votingSet, long incarnation) {
+        if (votingSet.findVoter(localNode).isEmpty()) {
+            return;
         }
+        List<RegisterValue> values = new ArrayList<>(List.of(readValue()));
+        RegisterMerge request = new RegisterMerge(incarnation, votingSet);
+        votingSet.listRelays().stream()
+                .filter(relay -> !relay.equals(localNode))
+                .forEach(peer -> mergePeer(peer, request, values));
     }
 
-    private void mergePeer(String peer, long incarnation, Consumer<RegisterValue> onMerged) {
+    private void mergePeer(String peer, RegisterMerge request, List<RegisterValue> values) {
         context.endpoint()
-                .call(new Address(peer, Role.RELAY), Lane.CONTROL, new RegisterMerge(incarnation), MERGE_TIMEOUT)
+                .call(new Address(peer, Role.RELAY), Lane.CONTROL, request, MERGE_TIMEOUT)
                 .whenCompleteAsync(
                         (value, failure) -> {
                             if (failure == null) {
                                 store.raise(value.tick(), value.incarnations());
-                                onMerged.accept(value);
-                            } else {
-                                context.loop()
-                                        .schedule(MERGE_RETRY_DELAY, () -> mergePeer(peer, incarnation, onMerged));
+                                observeVotingSet(value.votingSet());
+                                values.add(value);
+                            }
+                            if (request.votingSet().version() != getVotingSet().version()) {
+                                return;
+                            }
+                            if (failure != null) {
+                                maybeForceRecovery(peer, values);
+                                context.loop().schedule(MERGE_RETRY_DELAY, () -> mergePeer(peer, request, values));
+                            } else if (values.size()
+                                    == request.votingSet().voters().size()) {
+                                finishRound(request, values);
                             }
                         },
                         context.loop());
+    }
+
+    private void finishRound(RegisterMerge request, List<RegisterValue> values) {
+        if (request.incarnation() == 0) {
+            mergePeers(request.votingSet(), store.getPendingState().getIncarnation(localNode) + 1);
+            return;
+        }
+        merged = true;
+        forced = false;
+        minimumIncarnation = request.incarnation();
+        mergedSeqNo = store.getPendingState().tick().seqNo();
+        // Two empty registers may be the majority that held the point. Then only home can bound it.
+        if (values.stream().filter(RegisterValue::empty).count() < 2) {
+            lowerFloor(mergedSeqNo);
+        }
+    }
+
+    /** The override asserts that this disk is current. One that is evidently not still needs the floor from home. */
+    private void maybeForceRecovery(String silentPeer, List<RegisterValue> values) {
+        if (!forced || values.size() < 2) {
+            return;
+        }
+        LOG.warn("recovery of the read point is forced without an answer from relay [{}]", silentPeer);
+        forced = false;
+        mergedSeqNo = store.getPendingState().tick().seqNo();
+        if (!isJoining() && !values.getFirst().empty()) {
+            lowerFloor(mergedSeqNo);
+        }
     }
 }

@@ -9,6 +9,7 @@ import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.channel.uplink.RegionReport;
+import dev.tidemark.channel.uplink.RelayAdmission;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
@@ -35,7 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The read point's part of a relay: it holds one register, proposes candidates from the replicas' reports, bounds the
- * lag, and reports the region to home. On a leaf relay it does nothing. Confined to the loop.
+ * lag, and reports the region to home. On a leaf relay it is idle until a catalog makes that relay a voter.
+ * Confined to the loop.
  */
 public final class ReadPointService implements RelayObserver {
     private static final Logger LOG = LoggerFactory.getLogger(ReadPointService.class);
@@ -61,6 +63,7 @@ public final class ReadPointService implements RelayObserver {
     private Tick proposedTick = Tick.ZERO;
     private boolean homeReachable;
     private boolean historyMismatch;
+    private boolean timersStarted;
 
     private ReadPointService(
             RoleContext context, Disk disk, Executor diskExecutor, HomeClient home, Supplier<LinkStatus> linkStatus) {
@@ -87,41 +90,48 @@ public final class ReadPointService implements RelayObserver {
                 .onRequest(
                         ReadinessProbe.class,
                         context.loop(),
-                        (_, _) -> CompletableFuture.completedFuture(new ReadinessProbe.Readiness(
-                                !service.isVoting() || service.register.hasReachedFloor())));
-        if (service.isVoting()) {
-            service.startVoting();
-        }
+                        (_, _) -> CompletableFuture.completedFuture(new ReadinessProbe.Readiness(service.isReady())));
+        service.register.start();
+        service.registerHandlers();
         return service;
     }
 
     @Override
     public void onCatalog(Catalog catalog) {
         history = catalog.history();
-        if (isVoting()) {
+        if (catalog.seqNo() > 0) {
+            register.observeVotingSet(catalog.topology().getVotingSet(region));
+        }
+        if (register.isVoting()) {
             store.addCatalog(catalog);
         }
+        maybeStartTimers();
     }
 
     @Override
     public void onSyncedTick(Tick tick) {
         register.advanceSyncedTick(tick);
+        maybeStartTimers();
         proposeCandidate();
     }
 
     @Override
     public long getReplayFloorSeqNo() {
-        return isVoting() ? store.getPendingState().replayFloorSeqNo() : Long.MAX_VALUE;
+        return register.isVoting() || register.getVotingSet().version() < 0
+                ? store.getPendingState().replayFloorSeqNo()
+                : Long.MAX_VALUE;
     }
 
-    private boolean isVoting() {
-        return context.getTopology()
-                .listVotingRelays(region)
-                .contains(context.node().name());
+    /** A leaf relay is ready once its log has reached the newest voting set, and it could therefore join the next. */
+    private boolean isReady() {
+        return register.isVoting()
+                ? register.hasReachedFloor()
+                : register.getSyncedTick().seqNo() > 0
+                        && register.getVotingSet().version()
+                                >= context.getTopology().getVotingSet(region).version();
     }
 
-    private void startVoting() {
-        register.start();
+    private void registerHandlers() {
         onRequestWhenRecovered(RegionStatusRequest.class, (_, _) -> getRegionStatus());
         onRequestWhenRecovered(ReplicaReport.class, (node, report) -> {
             replicas.addReport(node, report);
@@ -135,6 +145,13 @@ public final class ReadPointService implements RelayObserver {
                         (_, request) -> CompletableFuture.completedFuture(store.findCatalog(request.seqNo())
                                 .orElseThrow(
                                         () -> ApiException.unavailable("no catalog at seq_no " + request.seqNo()))));
+    }
+
+    private void maybeStartTimers() {
+        if (timersStarted || !register.isVoting()) {
+            return;
+        }
+        timersStarted = true;
         loop.schedulePeriodically(EXCHANGE_INTERVAL, () -> {
             // Allows a candidate to be proposed again, since its exchange may have failed.
             proposedTick = Tick.ZERO;
@@ -203,6 +220,9 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void probeHome() {
+        if (!register.isVoting()) {
+            return;
+        }
         long probeNanoTime = loop.getNanoTime();
         home.callLeader(Lane.CONTROL, new CommitProbe(), true, HOME_TIMEOUT)
                 .whenComplete((position, failure) -> loop.execute(() -> {
@@ -225,7 +245,7 @@ public final class ReadPointService implements RelayObserver {
         homeReachable = !mismatch;
         if (!mismatch) {
             freshness.addSample(probeNanoTime, position.seqNo());
-            register.offerFloor(position.seqNo());
+            register.offerHomeFloor(position.seqNo());
         }
     }
 
@@ -236,6 +256,13 @@ public final class ReadPointService implements RelayObserver {
             RegionStatus status = getRegionStatus();
             stateLogger.logChanges(status);
             home.callLeader(Lane.CONTROL, new RegionReport(status), false, HOME_TIMEOUT);
+        }
+        if (register.isJoining() && register.hasReachedFloor()) {
+            home.callLeader(
+                    Lane.CONTROL,
+                    new RelayAdmission(region, register.getVotingSet().version()),
+                    false,
+                    HOME_TIMEOUT);
         }
     }
 

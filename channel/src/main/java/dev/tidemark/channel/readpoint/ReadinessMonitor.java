@@ -1,6 +1,7 @@
 package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
@@ -51,7 +52,8 @@ final class ReadinessMonitor {
 
     private Stream<NodeSpec> streamRegionNodes() {
         return context.getTopology().nodes().stream()
-                .filter(node -> node.region().equals(context.node().region()));
+                .filter(node -> node.region().equals(context.node().region())
+                        && context.getTopology().getState(node.name()) != NodeState.DRAINED);
     }
 
     private static Stream<Address> streamRecoveringRoles(NodeSpec node) {

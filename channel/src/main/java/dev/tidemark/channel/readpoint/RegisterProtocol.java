@@ -1,5 +1,6 @@
 package dev.tidemark.channel.readpoint;
 
+import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.transport.Request;
 import java.util.Map;
@@ -17,8 +18,8 @@ public final class RegisterProtocol {
         }
     }
 
-    /** Raises the sender's incarnation number to {@code incarnation}, and reads the register, also during recovery. */
-    public record RegisterMerge(long incarnation) implements Request<RegisterValue> {
+    /** Raises the sender's incarnation number and the voting set, and reads the register, also during recovery. */
+    public record RegisterMerge(long incarnation, VotingSet votingSet) implements Request<RegisterValue> {
         @Override
         public Class<RegisterValue> getResponseType() {
             return RegisterValue.class;
@@ -29,6 +30,7 @@ public final class RegisterProtocol {
      * The durable contents of one relay's register.
      *
      * @param incarnations by relay, as this relay knows them
+     * @param votingSet the newest that this relay knows
      * @param empty whether the relay has seen no published point since its disk was created
      * @param lagNanos the upper bound on the lag of {@code tick} when the reply was made, or null if none is known
      */
@@ -36,15 +38,18 @@ public final class RegisterProtocol {
             String relay,
             Tick tick,
             Map<String, Long> incarnations,
+            VotingSet votingSet,
             boolean empty,
             @Nullable Long lagNanos) {
         long getIncarnation(String node) {
             return incarnations.getOrDefault(node, 0L);
         }
 
-        /** Returns whether {@code other} shows that this reply's relay has restarted since it replied. */
+        /** Returns whether {@code other} shows that this reply's relay has restarted or been replaced. */
         boolean isFencedBy(RegisterValue other) {
-            return other.getIncarnation(relay) > getIncarnation(relay);
+            return other.getIncarnation(relay) > getIncarnation(relay)
+                    || (other.votingSet.version() > votingSet.version()
+                            && !other.votingSet.findVoter(relay).equals(votingSet.findVoter(relay)));
         }
     }
 }

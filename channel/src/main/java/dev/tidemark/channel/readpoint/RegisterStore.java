@@ -1,6 +1,7 @@
 package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.EventLoop;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RegisterStore {
     private static final Logger LOG = LoggerFactory.getLogger(RegisterStore.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final String CATALOG_PREFIX = "catalog-";
     private static final int MAX_CATALOG_COUNT = 256;
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -63,7 +64,14 @@ final class RegisterStore {
 
     /** Raises the register; the durability listener runs once the new state is synced. */
     void raise(Tick tick, Map<String, Long> incarnations) {
-        RegisterState raised = pendingState.raise(tick, incarnations);
+        updateState(pendingState.raise(tick, incarnations));
+    }
+
+    void raiseVotingSet(VotingSet votingSet) {
+        updateState(pendingState.raiseVotingSet(votingSet));
+    }
+
+    private void updateState(RegisterState raised) {
         if (!raised.equals(pendingState)) {
             pendingState = raised;
             requestWrite();

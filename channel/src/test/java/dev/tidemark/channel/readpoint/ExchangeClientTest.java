@@ -6,6 +6,7 @@ import dev.tidemark.channel.readpoint.RegisterProtocol.Exchange;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
@@ -60,7 +61,8 @@ class ExchangeClientTest {
         context.endpoint().onRequest(Exchange.class, context.loop(), (_, request) -> {
             candidates.add(request.candidate());
             Tick value = Tick.selectNewer(request.candidate(), SimulatedRegion.createTick(tickNumber));
-            return CompletableFuture.completedFuture(new RegisterValue(relay, value, incarnations, false, null));
+            return CompletableFuture.completedFuture(
+                    new RegisterValue(relay, value, incarnations, VotingSet.UNKNOWN, false, null));
         });
         return candidates;
     }

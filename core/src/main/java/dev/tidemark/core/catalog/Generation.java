@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -23,5 +24,11 @@ public record Generation(
     public List<String> listReplicaNodes(String region, int shardNumber) {
         List<List<String>> shards = placement.get(region);
         return shards == null ? List.of() : shards.get(shardNumber);
+    }
+
+    public Generation withPlacement(String region, List<List<String>> nodesByShard) {
+        Map<String, List<List<String>>> changed = new LinkedHashMap<>(placement);
+        changed.put(region, nodesByShard);
+        return new Generation(number, beginSeqNo, layout, source, changed);
     }
 }

@@ -1,24 +1,57 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.config.Topology;
+import java.util.function.Predicate;
 
-/** The newest topology that a node has seen: its configuration's, until a role observes a catalog. Thread-safe. */
+/** The newest topology that a node has seen: its configuration's, until it learns that of a catalog. Thread-safe. */
 public final class Membership {
-    private volatile Topology topology;
-    private long catalogSeqNo;
+    /** The topology of the catalog at {@code seqNo} of {@code history}; at 0, that of a configuration file. */
+    public record Snapshot(long seqNo, History history, Topology topology) {}
+
+    private final Predicate<Topology> acceptable;
+    private volatile Snapshot snapshot;
 
     public Membership(Topology configuredTopology) {
-        this.topology = configuredTopology;
+        this(configuredTopology, _ -> true);
+    }
+
+    /**
+     * Ignores every topology that lacks {@code localNode}: those that a new node passes while it replays the log, and
+     * those after its removal. The roles can therefore rely on finding their node and its region.
+     */
+    public Membership(Topology configuredTopology, String localNode) {
+        this(configuredTopology, topology -> topology.findNode(localNode).isPresent());
+    }
+
+    private Membership(Topology configuredTopology, Predicate<Topology> acceptable) {
+        this.acceptable = acceptable;
+        snapshot = new Snapshot(0, History.EMPTY, configuredTopology);
     }
 
     public Topology getTopology() {
-        return topology;
+        return snapshot.topology();
     }
 
+    public Snapshot getSnapshot() {
+        return snapshot;
+    }
+
+    /** Takes a catalog that a local role uses. One of another history, as after a restore, replaces a newer snapshot. */
     public synchronized void observeCatalog(Catalog catalog) {
-        if (catalog.seqNo() > catalogSeqNo) {
-            catalogSeqNo = catalog.seqNo();
-            topology = catalog.topology();
+        Snapshot observed = new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology());
+        if ((observed.seqNo() > snapshot.seqNo() || conflictsWith(observed)) && acceptable.test(observed.topology())) {
+            snapshot = observed;
         }
+    }
+
+    /** Takes a snapshot from the disk or from another node, if it is a newer one of the same history. */
+    public synchronized void offerSnapshot(Snapshot offered) {
+        if (offered.seqNo() > snapshot.seqNo() && !conflictsWith(offered) && acceptable.test(offered.topology())) {
+            snapshot = offered;
+        }
+    }
+
+    private boolean conflictsWith(Snapshot other) {
+        return snapshot.history().conflictsWith(snapshot.seqNo(), other.history(), other.seqNo());
     }
 }

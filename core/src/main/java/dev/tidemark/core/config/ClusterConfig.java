@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -40,7 +41,15 @@ public record ClusterConfig(String clusterId, Topology topology, Settings settin
                 .writeValueAsString(root);
     }
 
-    private static Map<String, Object> describeNode(NodeSpec node) {
+    /** Parses an object whose one key, {@code nodes}, is as in the file. Errors name {@code source} as their file. */
+    public static List<NodeSpec> parseNodes(String source, String text) {
+        YamlValue root = YamlValue.parseDocument(source, text);
+        root.rejectUnknownKeys(List.of("nodes"));
+        return ClusterConfigParser.parseNodes(root.getEntry("nodes"));
+    }
+
+    /** Returns the node's entry in the file. */
+    public static Map<String, Object> describeNode(NodeSpec node) {
         Map<String, Object> entries = new LinkedHashMap<>();
         entries.put("name", node.name());
         entries.put("region", node.region());

@@ -45,8 +45,7 @@ public final class ClusterConfigParser {
         });
     }
 
-    private static Topology parseTopology(YamlValue home, YamlValue nodeList) {
-        String homeRegion = home.parseScalar(ClusterConfigParser::parseName);
+    static List<NodeSpec> parseNodes(YamlValue nodeList) {
         List<NodeSpec> nodes = new ArrayList<>();
         Map<String, String> ownersByAddress = new HashMap<>();
         for (YamlValue item : nodeList.listItems()) {
@@ -54,27 +53,22 @@ public final class ClusterConfigParser {
             if (nodes.stream().anyMatch(other -> other.name().equals(node.name()))) {
                 throw item.getEntry("name").createError("duplicate node name [" + node.name() + "]");
             }
-            claimAddresses(item, node, ownersByAddress);
+            node.claimAddresses(ownersByAddress).ifPresent(conflict -> {
+                throw item.createError(conflict);
+            });
             nodes.add(node);
         }
-        Topology topology = new Topology(homeRegion, List.copyOf(nodes));
+        return List.copyOf(nodes);
+    }
+
+    private static Topology parseTopology(YamlValue home, YamlValue nodeList) {
+        String homeRegion = home.parseScalar(ClusterConfigParser::parseName);
+        Topology topology = new Topology(homeRegion, parseNodes(nodeList));
         if (!topology.listRegions().contains(homeRegion)) {
             throw home.createError("no node is in region [" + homeRegion + "]; regions: " + topology.listRegions());
         }
         validateRoles(nodeList, topology);
         return topology;
-    }
-
-    private static void claimAddresses(YamlValue item, NodeSpec node, Map<String, String> ownersByAddress) {
-        List<Integer> ports = new ArrayList<>(List.of(node.port(), node.raftPort(), node.httpPort()));
-        ports.addAll(node.proxyPorts().values());
-        for (int port : ports) {
-            String address = node.host() + ":" + port;
-            String owner = port == 0 ? null : ownersByAddress.putIfAbsent(address, node.name());
-            if (owner != null) {
-                throw item.createError("address [" + address + "] is already used by node [" + owner + "]");
-            }
-        }
     }
 
     private static void validateRoles(YamlValue nodeList, Topology topology) {
@@ -87,20 +81,9 @@ public final class ClusterConfigParser {
                         .createError("a log node must be in the home region [" + topology.homeRegion() + "]");
             }
         }
-        int logNodeCount = topology.listLogNodes().size();
-        if (logNodeCount != 3 && logNodeCount != 5) {
-            throw nodeList.createError("expected 3 or 5 nodes with role [log], found " + logNodeCount);
-        }
-        for (String region : topology.listRegions()) {
-            for (Role role : List.of(Role.RELAY, Role.INDEX, Role.GATEWAY)) {
-                int minimum = role == Role.RELAY ? Topology.VOTING_RELAY_COUNT : 1;
-                int count = topology.listNodes(region, role).size();
-                if (count < minimum) {
-                    throw nodeList.createError("expected at least " + minimum + " with role [" + role + "] in region ["
-                            + region + "], found " + count);
-                }
-            }
-        }
+        topology.findRoleShortage().ifPresent(shortage -> {
+            throw nodeList.createError(shortage);
+        });
     }
 
     private static NodeSpec parseNode(YamlValue item) {

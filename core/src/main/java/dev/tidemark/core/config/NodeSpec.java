@@ -1,7 +1,9 @@
 package dev.tidemark.core.config;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * One node of the cluster.
@@ -30,5 +32,23 @@ public record NodeSpec(
 
     public boolean hasRole(Role role) {
         return roles.contains(role);
+    }
+
+    public NodeSpec withProxyPorts(Map<String, Integer> ports) {
+        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, ports);
+    }
+
+    /** Adds the node's addresses to {@code ownersByAddress}, and describes the first that has an owner already. */
+    public Optional<String> claimAddresses(Map<String, String> ownersByAddress) {
+        List<Integer> ports = new ArrayList<>(List.of(port, raftPort, httpPort));
+        ports.addAll(proxyPorts.values());
+        for (int claimedPort : ports) {
+            String address = host + ":" + claimedPort;
+            String owner = claimedPort == 0 ? null : ownersByAddress.putIfAbsent(address, name);
+            if (owner != null) {
+                return Optional.of("address [" + address + "] is already used by node [" + owner + "]");
+            }
+        }
+        return Optional.empty();
     }
 }

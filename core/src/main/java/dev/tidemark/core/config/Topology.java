@@ -1,15 +1,25 @@
 package dev.tidemark.core.config;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * The regions and nodes of a cluster. The configuration file seeds it; afterwards the catalog holds it.
  *
- * @param nodes in configuration order. The first three relays of a region hold its read point, in this order.
+ * @param nodes in the order in which they were configured or added
+ * @param nodeStates by node, for those that are not active
+ * @param votingSets by region. Without an entry, the region's first three relays hold its read point.
  */
-public record Topology(String homeRegion, List<NodeSpec> nodes) {
+public record Topology(
+        String homeRegion, List<NodeSpec> nodes, Map<String, NodeState> nodeStates, Map<String, VotingSet> votingSets) {
     public static final int VOTING_RELAY_COUNT = 3;
+    private static final int MIN_LOG_NODE_COUNT = 3;
+
+    /** Creates the topology of a new cluster. */
+    public Topology(String homeRegion, List<NodeSpec> nodes) {
+        this(homeRegion, nodes, Map.of(), Map.of());
+    }
 
     public Optional<NodeSpec> findNode(String name) {
         return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
@@ -19,15 +29,28 @@ public record Topology(String homeRegion, List<NodeSpec> nodes) {
         return findNode(name).orElseThrow(() -> new IllegalArgumentException("unknown node [" + name + "]"));
     }
 
+    public NodeState getState(String node) {
+        return nodeStates.getOrDefault(node, NodeState.ACTIVE);
+    }
+
     public List<String> listRegions() {
         return nodes.stream().map(NodeSpec::region).distinct().toList();
     }
 
-    /** Returns the names of the nodes of {@code region} that have {@code role}. */
+    /** Returns the names of the nodes of {@code region} that have {@code role} and are not drained. */
     public List<String> listNodes(String region, Role role) {
         return nodes.stream()
-                .filter(node -> node.region().equals(region) && node.hasRole(role))
+                .filter(node -> node.region().equals(region)
+                        && node.hasRole(role)
+                        && getState(node.name()) != NodeState.DRAINED)
                 .map(NodeSpec::name)
+                .toList();
+    }
+
+    /** Returns the nodes that may be given new duties of {@code role}. */
+    public List<String> listActiveNodes(String region, Role role) {
+        return listNodes(region, role).stream()
+                .filter(node -> getState(node) == NodeState.ACTIVE)
                 .toList();
     }
 
@@ -35,8 +58,41 @@ public record Topology(String homeRegion, List<NodeSpec> nodes) {
         return listNodes(homeRegion, Role.LOG);
     }
 
+    /** Returns {@link VotingSet#UNKNOWN} for a region that is not in the topology. */
+    public VotingSet getVotingSet(String region) {
+        VotingSet votingSet = votingSets.get(region);
+        if (votingSet != null) {
+            return votingSet;
+        }
+        List<String> relays = listNodes(region, Role.RELAY);
+        return relays.isEmpty() ? VotingSet.UNKNOWN : VotingSet.createInitial(0, relays);
+    }
+
     /** Returns the relays that hold the read point of {@code region}. Any further relay is a leaf relay. */
     public List<String> listVotingRelays(String region) {
-        return listNodes(region, Role.RELAY).stream().limit(VOTING_RELAY_COUNT).toList();
+        return getVotingSet(region).listRelays();
+    }
+
+    public int getMinimumNodeCount(String region, Role role) {
+        return switch (role) {
+            case LOG -> region.equals(homeRegion) ? MIN_LOG_NODE_COUNT : 0;
+            case RELAY -> VOTING_RELAY_COUNT;
+            case INDEX, GATEWAY -> 1;
+        };
+    }
+
+    /** Describes the first role for which a region has too few active nodes. */
+    public Optional<String> findRoleShortage() {
+        for (String region : listRegions()) {
+            for (Role role : Role.values()) {
+                int minimum = getMinimumNodeCount(region, role);
+                int count = listActiveNodes(region, role).size();
+                if (count < minimum) {
+                    return Optional.of("expected at least " + minimum + " with role [" + role + "] in region [" + region
+                            + "], found " + count);
+                }
+            }
+        }
+        return Optional.empty();
     }
 }

@@ -6,6 +6,7 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.lucene.util.UnicodeUtil;
@@ -40,8 +41,7 @@ public final class Layouts {
         JsonObjectReader reader = new JsonObjectReader(settings, "index settings", "settings_exception");
         int shardCount = reader.getInt(
                 "number_of_shards", clusterSettings.get(CoreSettings.DEFAULT_SHARD_COUNT), 1, MAX_SHARD_COUNT);
-        int replicaCount = reader.getInt(
-                "number_of_replicas", clusterSettings.get(CoreSettings.DEFAULT_REPLICA_COUNT), 0, MAX_REPLICA_COUNT);
+        int replicaCount = readReplicaCount(reader, clusterSettings);
         boolean allowRecreate = reader.getBoolean("allow_recreate", false);
         reader.findNode("sort");
         reader.findNode("analysis");
@@ -62,6 +62,31 @@ public final class Layouts {
         }
         Schema.of(layout);
         return layout;
+    }
+
+    /** Parses the body of {@code PUT /{index}/_settings}. A null {@code number_of_replicas} selects the default. */
+    public static int parseReplicaCount(ObjectNode body, Settings clusterSettings) {
+        JsonNode root = body.size() == 1 && body.path("settings").isObject() ? body.path("settings") : body;
+        ObjectNode changes = Json.MAPPER.createObjectNode();
+        root.properties().forEach(entry -> expandSetting(entry.getKey(), entry.getValue(), changes));
+        if (!List.copyOf(changes.propertyNames()).equals(List.of("number_of_replicas"))) {
+            throw ApiException.illegalArgument("expected only the setting [index.number_of_replicas], got "
+                    + changes.propertyNames() + "; other settings change only by a rebuild: POST /{index}/_rebuild");
+        }
+        return readReplicaCount(
+                new JsonObjectReader(changes, "index settings", "illegal_argument_exception"), clusterSettings);
+    }
+
+    public static Layout setReplicaCount(Layout layout, int replicaCount) {
+        ObjectNode settings =
+                parseObject(layout.settingsJson()).put("number_of_replicas", Integer.toString(replicaCount));
+        return new Layout(
+                layout.shardCount(), replicaCount, layout.allowRecreate(), settings.toString(), layout.mappingsJson());
+    }
+
+    private static int readReplicaCount(JsonObjectReader reader, Settings clusterSettings) {
+        return reader.getInt(
+                "number_of_replicas", clusterSettings.get(CoreSettings.DEFAULT_REPLICA_COUNT), 0, MAX_REPLICA_COUNT);
     }
 
     /** Returns the value of {@code settings} in {@code GET /{index}}. */

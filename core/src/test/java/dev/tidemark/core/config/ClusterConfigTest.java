@@ -52,7 +52,7 @@ class ClusterConfigTest {
             127.0.0.2         | 127.0.0.1         | :5: [nodes.1]: address [127.0.0.1:9400] is already used by node [a]
             127.0.0.2         | 0.0.0.0           | :5: [nodes.1.host]: expected the host name
             [log, relay]      | [log, rely]       | :5: [nodes.1.roles.1]: expected one of [log, relay, index, gateway]
-            [log, relay]      | [relay]           | :3: [nodes]: expected 3 or 5 nodes with role [log], found 2
+            [log, relay]      | [relay]           | :3: [nodes]: expected at least 3 with role [log] in region [
             [log, relay]      | [log]             | :3: [nodes]: expected at least 3 with role [relay] in region [east]
             b, region: east   | b, region: west   | :5: [nodes.1.roles]: a log node must be in the home region
             stale_after: 5s   | stale_after: 5    | :8: [settings.stale_after]: setting [stale_after]: expected

@@ -66,15 +66,13 @@ public final class IndexRoutes {
                 createDescribeRoute("GET /_settings", settings),
                 Route.of("PUT|POST /{index}/_mapping", Access.ADMIN, TIMEOUT_PARAMETERS, IndexRoutes::refuseChange)
                         .withBody(),
-                Route.of("PUT /{index}/_settings", Access.ADMIN, TIMEOUT_PARAMETERS, IndexRoutes::refuseChange)
-                        .withBody(),
                 Route.of("POST|GET /{index}/_refresh", Access.READ, Set.of("timeout"), this::refreshIndexes),
                 Route.of("POST|GET /_refresh", Access.READ, Set.of("timeout"), this::refreshIndexes));
     }
 
     private static CompletableFuture<RestResponse> refuseChange(RestRequest request) {
         throw ApiException.illegalArgument(
-                "[_mapping] and [_settings] change only by a rebuild: POST /" + request.getIndexName() + "/_rebuild");
+                "[_mapping] changes only by a rebuild: POST /" + request.getIndexName() + "/_rebuild");
     }
 
     /** The index exists once home has answered; {@code shards_acknowledged} tells whether this region serves it. */

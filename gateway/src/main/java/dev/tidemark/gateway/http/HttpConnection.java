@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** The timeouts of a connection. */
     record Timeouts(Duration idle, Duration transfer) {}
 
+    enum Event {
+        CLOSE_IF_IDLE
+    }
+
+    private final BooleanSupplier serverStopping;
     private final HttpExchange.Environment environment;
     private final Timeouts timeouts;
     private final HttpMetrics metrics;
@@ -58,7 +64,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private long writeDeadlineNanos;
     private long idleSinceNanos = System.nanoTime();
 
-    HttpConnection(HttpExchange.Environment environment, Timeouts timeouts, HttpMetrics metrics) {
+    HttpConnection(
+            HttpExchange.Environment environment,
+            Timeouts timeouts,
+            HttpMetrics metrics,
+            BooleanSupplier serverStopping) {
+        this.serverStopping = serverStopping;
         this.environment = environment;
         this.timeouts = timeouts;
         this.metrics = metrics;
@@ -78,6 +89,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             timeoutCheck.cancel(false);
         }
         abandonExchanges();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event == Event.CLOSE_IF_IDLE && exchanges.isEmpty()) {
+            context.close();
+        }
     }
 
     @Override
@@ -144,7 +162,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         // Without a 100 response, the client may or may not send the body, so the next request cannot be found.
         boolean keepAlive = exchange.isAuthenticated()
                 && HttpUtil.isKeepAlive(exchange.getHead())
-                && !(continueExpected && exchange.equals(receiving));
+                && !(continueExpected && exchange.equals(receiving))
+                && !(serverStopping.getAsBoolean() && exchanges.size() == 1);
         long now = System.nanoTime();
         metrics.recordResponse(exchange.getAccess(), response.status(), now - exchange.getStartNanos());
         writing = true;

@@ -13,14 +13,18 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +37,11 @@ public final class HttpServer implements AutoCloseable {
 
     private static final long KEY_RELOAD_INTERVAL_SECONDS = 2;
 
+    private static final Duration IDLE_CLOSE_DELAY = Duration.ofSeconds(1);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
+
+    private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final EventLoopGroup ioThreads;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final int maxConnectionCount;
@@ -41,6 +50,7 @@ public final class HttpServer implements AutoCloseable {
     private final HttpMetrics metrics;
     private final @Nullable SslContext sslContext;
     private final int port;
+    private volatile boolean stopping;
 
     /** Starts listening, with TLS and API keys if {@code settings} has a security directory. {@code workers} parses large bodies; the request budget bounds its queue. */
     public HttpServer(
@@ -102,6 +112,7 @@ public final class HttpServer implements AutoCloseable {
                     + binding.cause().getMessage();
             throw new UncheckedIOException(message, new IOException(binding.cause()));
         }
+        listeners.add(binding.channel());
         return ((InetSocketAddress) binding.channel().localAddress()).getPort();
     }
 
@@ -114,6 +125,7 @@ public final class HttpServer implements AutoCloseable {
         if (sslContext != null) {
             channel.pipeline().addLast(new TlsDetector(sslContext));
         }
+        connections.add(channel);
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEADER_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
@@ -122,15 +134,26 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         new HttpRequestDecoder(decoderConfig),
                         new HttpResponseEncoder(),
-                        new HttpConnection(environment, timeouts, metrics));
+                        new HttpConnection(environment, timeouts, metrics, () -> stopping));
     }
 
     public int getPort() {
         return port;
     }
 
+    /**
+     * Refuses new connections, and ends each open one with its next response. Closing an idle connection races with the
+     * client's next request, so only those that stay idle for a while are closed.
+     */
     @Override
     public void close() {
+        stopping = true;
+        listeners.close().awaitUninterruptibly();
+        if (!connections.newCloseFuture().awaitUninterruptibly(IDLE_CLOSE_DELAY.toMillis())) {
+            connections.forEach(
+                    channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.Event.CLOSE_IF_IDLE));
+            connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis());
+        }
         ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

@@ -27,7 +27,7 @@ final class ShardPlacement {
         Map<String, List<List<String>>> placement = new LinkedHashMap<>();
         for (String region : catalog.topology().listRegions()) {
             Map<String, Integer> replicaCounts = countReplicas(catalog, region);
-            List<String> nodes = catalog.topology().listNodes(region, Role.INDEX).stream()
+            List<String> nodes = catalog.topology().listActiveNodes(region, Role.INDEX).stream()
                     .sorted(Comparator.comparingInt(node -> replicaCounts.getOrDefault(node, 0)))
                     .toList();
             int copyCount = 1 + replicaCountsByRegion.getOrDefault(region, layout.replicaCount());

@@ -73,8 +73,13 @@ final class LeaderDuties {
         }
         if (!change.get().contains(member.getIdentity().id())) {
             // A successor removes this node sooner than an election after its removal would end.
-            driver.endLeadership(led);
-            return CompletableFuture.completedFuture(false);
+            return led.drainAppends()
+                    .handleAsync(
+                            (_, _) -> {
+                                driver.endLeadership(led);
+                                return false;
+                            },
+                            context.loop());
         }
         LOG.info("changing the members from {} to {}", members, change.get());
         return member.changeMembers(change.get());

@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus;
 
+import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.transport.RoleContext;
@@ -62,7 +63,7 @@ final class LogRecovery {
         this.lastWarningNanos = loop.getNanoTime();
     }
 
-    /** Starts the first round. For {@code forced}, see {@link RaftReplicatedLog#FORCE_RECOVERY}. */
+    /** Starts the first round. For {@code forced}, see {@link RecoveryOverride#FORCE_RECOVERY}. */
     static LogRecovery startRounds(RoleContext context, boolean forced, Listener listener) {
         LogRecovery recovery = new LogRecovery(context, forced, listener);
         recovery.startRound();

@@ -1,6 +1,7 @@
 package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.Futures;
+import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.StateFile.CorruptFileException;
@@ -62,7 +63,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         this.downloadLoop = downloadLoop;
         this.retention = LogRetention.fromSettings(context.settings());
         this.leaderDuties = new LeaderDuties(context, driver);
-        this.forced = context.settings().get(RaftReplicatedLog.FORCE_RECOVERY);
+        this.forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
     }
 
     void startSupervision() {

@@ -2,7 +2,6 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.core.config.Setting;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.transport.RoleContext;
@@ -25,14 +24,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * must reflect every applied catalog by the time that {@link ReplicatedStateMachine#onLeadershipGained} returns.
  */
 public final class RaftReplicatedLog implements ReplicatedLog {
-    /**
-     * The operator's override: this process may finish its first recovery on the answers of a majority, itself
-     * included. It asserts that the disk is current; if it is not, acknowledged writes can be lost. It is not in {@link
-     * ConsensusSettings}, because a configuration file would apply it to every start.
-     */
-    public static final Setting<Boolean> FORCE_RECOVERY =
-            new Setting<>("raft.force_recovery", "false", Boolean::parseBoolean);
-
     // Each of these may block, on a Ratis lock or on the disk, without delaying the others or the role's loop.
     private final ThreadEventLoop supervisorLoop = new ThreadEventLoop("raft-supervisor");
     private final ThreadEventLoop appendLoop = new ThreadEventLoop("raft-append");

@@ -4,8 +4,10 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.home.api.GetNodesRequest;
 import dev.tidemark.home.api.RebuildStatus;
 import dev.tidemark.home.api.ReplicationStatus;
+import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.flow.FlowControl;
 import dev.tidemark.home.sequencer.LeaderTerm;
@@ -29,6 +31,7 @@ final class Leader {
     private final Sequencer sequencer;
     private final RegionMonitor regions;
     private final RebuildMonitor rebuilds;
+    private final MembershipMonitor membership;
     private final CatalogService catalogService;
 
     /** Opens the term after {@code applied}, all of which {@code store} must show. */
@@ -41,6 +44,7 @@ final class Leader {
         flowControl = new FlowControl(term.loop(), timeline, term.settings(), regions.getSilenceTimeout());
         sequencer = new Sequencer(term, proposer, store, flowControl);
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
+        membership = new MembershipMonitor(term, regions);
         catalogService = new CatalogService(term, proposer, regions::isReachable);
     }
 
@@ -88,7 +92,9 @@ final class Leader {
                 regions.getReceivedSeqNo(region),
                 regions.getAppliedSeqNo(region, catalog),
                 regions.getSlowestSeqNo(region, catalog));
-        Catalog next = rebuilds.evaluateReport(status, catalogService.createEditor());
+        CatalogEditor editor = catalogService.createEditor();
+        Catalog rebuilt = rebuilds.evaluateReport(status, editor);
+        Catalog next = rebuilt.seqNo() != catalog.seqNo() ? rebuilt : membership.evaluateReport(status, editor);
         if (next.seqNo() != catalog.seqNo()) {
             catalogService.changeCatalog(_ -> next);
         }
@@ -125,5 +131,9 @@ final class Leader {
             return new ReplicationStatus(
                     catalog.topology().homeRegion(), leaderNode, proposer.getAppendedSeqNo(), replication);
         });
+    }
+
+    CompletableFuture<GetNodesRequest.NodeList> describeNodes() {
+        return catalogService.readCatalog(_ -> membership.describeNodes(catalogService.createEditor()));
     }
 }

@@ -2,20 +2,28 @@ package dev.tidemark.home.leader;
 
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.RegionReport;
+import dev.tidemark.channel.uplink.RelayAdmission;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.api.AbortRebuildRequest;
+import dev.tidemark.home.api.AddNodesRequest;
 import dev.tidemark.home.api.AllowCutoverRequest;
 import dev.tidemark.home.api.BeginRebuildRequest;
 import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.DeleteIndexRequest;
+import dev.tidemark.home.api.DrainNodeRequest;
 import dev.tidemark.home.api.GetCatalogRequest;
+import dev.tidemark.home.api.GetNodesRequest;
 import dev.tidemark.home.api.GetRebuildRequest;
 import dev.tidemark.home.api.GetReplicationRequest;
+import dev.tidemark.home.api.RemoveNodeRequest;
+import dev.tidemark.home.api.RemoveRegionRequest;
+import dev.tidemark.home.api.SetReplicaCountRequest;
 import dev.tidemark.home.api.UpdateSettingsRequest;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.MembershipEditor;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
@@ -88,6 +96,7 @@ public final class LeaderService {
             reporter.publishSnapshot(
                     current == null ? ClusterReporter.Snapshot.createEmpty() : current.createSnapshot());
         });
+        registerMembershipHandlers();
         registerGauge("tidemark.home.leader", _ -> 1);
         registerGauge(
                 "tidemark.home.write.rate.limit",
@@ -110,6 +119,31 @@ public final class LeaderService {
                 current.stopLeading();
             }
         });
+    }
+
+    private void registerMembershipHandlers() {
+        registerHandler(GetNodesRequest.class, (current, _) -> current.describeNodes());
+        registerHandler(
+                RelayAdmission.class,
+                (current, request) -> current.getCatalogService()
+                        .changeCatalog(
+                                editor -> new MembershipEditor(editor).admitRelay(request.region(), request.version()))
+                        .thenApply(_ -> new Acknowledgement()));
+        registerMembershipChange(AddNodesRequest.class, (editor, request) -> editor.addNodes(request.nodes()));
+        registerMembershipChange(
+                DrainNodeRequest.class,
+                (editor, request) ->
+                        request.draining() ? editor.drainNode(request.node()) : editor.cancelDrain(request.node()));
+        registerMembershipChange(RemoveNodeRequest.class, (editor, request) -> editor.removeNode(request.node()));
+        registerMembershipChange(RemoveRegionRequest.class, (editor, request) -> editor.removeRegion(request.region()));
+        registerMembershipChange(
+                SetReplicaCountRequest.class,
+                (editor, request) -> editor.setReplicaCount(request.indexName(), request.replicaCount()));
+    }
+
+    private <Q extends Request<CatalogResponse>> void registerMembershipChange(
+            Class<Q> type, BiFunction<MembershipEditor, Q, Catalog> change) {
+        registerChange(type, (editor, request) -> change.apply(new MembershipEditor(editor), request));
     }
 
     private <Q extends Request<CatalogResponse>> void registerChange(

@@ -4,6 +4,7 @@ import static dev.tidemark.home.consensus.LogCluster.assertRemainsTrue;
 import static dev.tidemark.home.consensus.LogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.home.consensus.LogCluster.Node;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
 import java.io.IOException;
@@ -138,7 +139,7 @@ class LogRestartTest {
             assertRemainsTrue(() -> cluster.getStatus("log1").activity() == Activity.INACTIVE);
 
             cluster.killNode("log1");
-            cluster.settings.put(RaftReplicatedLog.FORCE_RECOVERY.key(), "true");
+            cluster.settings.put(RecoveryOverride.FORCE_RECOVERY.key(), "true");
             cluster.startNode("log1");
             cluster.assertConverged();
         }

@@ -77,6 +77,7 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
                 .anyMatch(peer -> peer == null
                         || peer.state() != ReplicaStatus.State.FOLLOWING
                         || peer.heldTicks().isEmpty()
+                        || peer.heldTicks().getFirst().seqNo() > getPointSeqNo()
                         || peer.getNewestHeldSeqNo() < recentPointSeqNo);
     }
 

@@ -23,24 +23,33 @@ import java.util.Optional;
 record ClusterDirectory(Path root) {
     private static final String STATE_FILE = "local.json";
     private static final String ENDPOINTS_FILE = "endpoints.json";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
-    /** {@code pids} has the latest process of each node, and of the WAN emulator. */
+    /** {@code pids} has the latest process of each node, and of the WAN emulator. {@code initialTopology} is that of the first start. */
     record State(
             int formatVersion,
             String clusterId,
+            Topology initialTopology,
             Topology topology,
             WanSpec wan,
             List<String> javaOptions,
             Map<String, Long> pids) {
         State(String clusterId, Topology topology, WanSpec wan, List<String> javaOptions) {
-            this(FORMAT_VERSION, clusterId, topology, wan, javaOptions, Map.of());
+            this(FORMAT_VERSION, clusterId, topology, topology, wan, javaOptions, Map.of());
         }
 
         State withPid(String processName, long pid) {
             Map<String, Long> newPids = new LinkedHashMap<>(pids);
             newPids.put(processName, pid);
-            return new State(formatVersion, clusterId, topology, wan, javaOptions, newPids);
+            return new State(formatVersion, clusterId, initialTopology, topology, wan, javaOptions, newPids);
+        }
+
+        State withNodes(Topology newTopology, WanSpec newWan) {
+            Map<String, Long> newPids = new LinkedHashMap<>(pids);
+            newPids.keySet()
+                    .removeIf(name -> !name.equals(WanProcess.NAME)
+                            && newTopology.findNode(name).isEmpty());
+            return new State(formatVersion, clusterId, initialTopology, newTopology, newWan, javaOptions, newPids);
         }
     }
 

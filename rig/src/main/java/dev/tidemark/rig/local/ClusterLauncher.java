@@ -60,18 +60,22 @@ final class ClusterLauncher {
         int attemptCount = 0;
         for (int i = 0; i < basePorts.size() && attemptCount < MAX_EMULATOR_ATTEMPTS; i++) {
             ClusterLayout layout = new ClusterLayout(spec, basePorts.get(i));
-            if (stored.isPresent() && !stored.get().topology().equals(layout.getTopology())) {
+            if (stored.isPresent() && !stored.get().initialTopology().equals(layout.getTopology())) {
                 throw new IllegalArgumentException(directory.root() + " has the data of a cluster with other regions "
                         + "or nodes; use the same options as before, or another directory");
             }
             if (layout.arePortsFree()) {
                 attemptCount++;
-                directory.writeState(
-                        new State(clusterId, layout.getTopology(), layout.createWanSpec(), listNodeOptions(spec)));
+                State initial =
+                        new State(clusterId, layout.getTopology(), layout.createWanSpec(), listNodeOptions(spec));
+                State state = stored.filter(old -> !old.topology().equals(old.initialTopology()))
+                        .map(changed -> initial.withNodes(changed.topology(), changed.wan()))
+                        .orElse(initial);
+                directory.writeState(state);
                 ClusterProcess emulator = launchEmulator(directory, spec);
                 if (emulator.isRunning()) {
-                    writeConfig(directory, new ClusterConfig(clusterId, layout.getTopology(), createSettings(spec)));
-                    layout.getTopology().nodes().forEach(node -> launchNode(directory, node.name()));
+                    writeConfig(directory, new ClusterConfig(clusterId, state.topology(), createSettings(spec)));
+                    state.topology().nodes().forEach(node -> launchNode(directory, node.name()));
                     return;
                 }
                 failure = "the WAN emulator did not start. " + emulator.describeLog();

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 final class ClusterLayout {
     static final String HOST = InetAddress.getLoopbackAddress().getHostAddress();
 
-    private static final int PORT_BLOCK_SIZE = 512;
+    static final int PORT_BLOCK_SIZE = 512;
     private static final int FIRST_PORT_BLOCK = 10_240 / PORT_BLOCK_SIZE;
     private static final int END_PORT_BLOCK = 32_768 / PORT_BLOCK_SIZE;
     private static final int GATEWAY_COUNT = 2;

@@ -22,7 +22,9 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.util.IOUtils;
@@ -139,6 +141,57 @@ public final class LocalCluster implements AutoCloseable {
         killProcesses(List.of(getProcess(node)));
     }
 
+    /** Sends SIGTERM, and returns once the process has ended. */
+    public void stopNode(String node) {
+        ClusterProcess process = getProcess(node);
+        process.sendTerminate();
+        if (!process.awaitExit(KILL_TIMEOUT)) {
+            throw new IllegalStateException("node [" + node + "] did not stop. " + process.describeLog());
+        }
+    }
+
+    /** Adds a node to {@code cluster.yaml} and starts it. It joins once {@code tidemark cluster add} names it. */
+    public void addNode(String name, String region, List<Role> roles) {
+        getEndpoints().getRegion(region);
+        addNodes(region, Map.of(name, roles.stream().distinct().toList()), Duration.ZERO);
+    }
+
+    /** Is {@link #addNode} for the three nodes of a new region, which is {@code roundTrip} from every other. */
+    public void addRegion(String region, Duration roundTrip) {
+        if (getTopology().listRegions().contains(region)) {
+            throw new IllegalArgumentException("region [" + region + "] exists already");
+        }
+        Map<String, List<Role>> rolesByNode = new TreeMap<>();
+        rolesByNode.put(region + "-1", List.of(Role.RELAY, Role.INDEX));
+        rolesByNode.put(region + "-2", List.of(Role.RELAY, Role.INDEX, Role.GATEWAY));
+        rolesByNode.put(region + "-3", List.of(Role.RELAY, Role.INDEX, Role.GATEWAY));
+        addNodes(region, rolesByNode, roundTrip);
+    }
+
+    /** Removes nodes from {@code cluster.yaml}, stops them and deletes their data. */
+    public void removeNodes(List<String> nodes) {
+        directory.runLocked(() -> {
+            List<ClusterProcess> processes =
+                    nodes.stream().map(this::getProcess).toList();
+            new NodeProvisioner(directory).removeNodes(nodes);
+            stopProcesses(processes);
+            nodes.forEach(node -> deleteRecursively(directory.getDataDirectory(node)));
+        });
+    }
+
+    private void addNodes(String region, Map<String, List<Role>> rolesByNode, Duration roundTrip) {
+        if (rolesByNode.containsKey(WanProcess.NAME)) {
+            throw new IllegalArgumentException("the name [" + WanProcess.NAME + "] is that of the WAN emulator");
+        }
+        directory.runLocked(() -> {
+            getEmulator().requireRunning();
+            new NodeProvisioner(directory).addNodes(region, rolesByNode, roundTrip);
+            sendCommand(new WanCommand(Action.RELOAD, WanCommand.ANY_REGION, WanCommand.ANY_REGION, false, 0));
+            rolesByNode.keySet().forEach(node -> ClusterLauncher.launchNode(directory, node));
+        });
+        rolesByNode.keySet().forEach(this::awaitListening);
+    }
+
     public void pauseNode(String node) {
         signalNode(node, "STOP");
     }
@@ -159,6 +212,10 @@ public final class LocalCluster implements AutoCloseable {
             }
             ClusterLauncher.launchNode(directory, node);
         });
+        awaitListening(node);
+    }
+
+    private void awaitListening(String node) {
         ClusterProcess process = getProcess(node);
         NodeSpec spec = getTopology().getNode(node);
         boolean listening = ClusterProcess.waitUntil(START_TIMEOUT, () -> {
@@ -209,9 +266,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sends SIGTERM to the nodes, and SIGKILL to those that do not end in time. */
     void stopNodes() {
-        List<ClusterProcess> nodes = listProcesses().stream()
+        stopProcesses(listProcesses().stream()
                 .filter(process -> !process.name().equals(WanProcess.NAME))
-                .toList();
+                .toList());
+    }
+
+    private static void stopProcesses(List<ClusterProcess> nodes) {
         nodes.forEach(ClusterProcess::sendTerminate);
         ClusterProcess.waitUntil(SHUTDOWN_TIMEOUT, () -> nodes.stream().noneMatch(ClusterProcess::isRunning));
         killProcesses(nodes);
@@ -246,7 +306,9 @@ public final class LocalCluster implements AutoCloseable {
                 endpoints.getRegion(region);
             }
         }
-        if (command.action() != Action.HEAL && command.sourceRegion().equals(command.targetRegion())) {
+        if (command.action() != Action.HEAL
+                && command.action() != Action.RELOAD
+                && command.sourceRegion().equals(command.targetRegion())) {
             throw new IllegalArgumentException("a link is between two different regions");
         }
         getEmulator().requireRunning();

@@ -19,7 +19,7 @@ public final class WanProcess {
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
         ClusterDirectory directory = new ClusterDirectory(Path.of(arguments[0]));
-        WanEmulator.start(directory.readState().wan());
+        WanEmulator.start(() -> directory.readState().wan());
         Files.writeString(getReadyFile(directory), "");
         if (arguments.length > 1) {
             long parentPid = Long.parseLong(arguments[1]);

@@ -2,6 +2,7 @@ package dev.tidemark.rig.simulation;
 
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.store.ShardState;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.Set;
 final class DurabilityChecker extends Checker {
     private final Map<String, Long> highestSyncedSeqNos = new HashMap<>();
     private final Map<String, Long> storedSeqNos = new HashMap<>();
+    private final Map<ReplicaId, Long> firstHeldSeqNos = new HashMap<>();
     private final Set<String> damagedNodes = new HashSet<>();
 
     DurabilityChecker(Reference reference) {
@@ -59,12 +61,30 @@ final class DurabilityChecker extends Checker {
         }
     }
 
+    void recordHeldTick(ReplicaId replica, Tick tick) {
+        firstHeldSeqNos.merge(replica, tick.seqNo(), Math::min);
+    }
+
     void checkShardDeletion(ReplicaId replica) {
         ShardId shard = replica.shard();
         String region = topology.getNode(replica.node()).region();
-        if (history.listActiveShards(region, getPointSeqNo(replica)).contains(shard)) {
+        if (history.listActiveShards(region, getPointSeqNo(replica)).contains(shard) && !hasMoved(replica, region)) {
             reportViolation(replica + " is deleted although the point " + getPointSeqNo(replica) + " reads it");
         }
+    }
+
+    /** Returns whether the point places the shard on other nodes only, and another node has held a tick up to it. */
+    private boolean hasMoved(ReplicaId replica, String region) {
+        ShardId shard = replica.shard();
+        long pointSeqNo = getPointSeqNo(replica);
+        return history.getCatalogAt(pointSeqNo).findIndex(shard.indexId()).stream()
+                        .noneMatch(index -> index.getActiveGeneration(region)
+                                .listReplicaNodes(region, shard.shardNumber())
+                                .contains(replica.node()))
+                && topology.listNodes(region, Role.INDEX).stream()
+                        .anyMatch(node -> !node.equals(replica.node())
+                                && firstHeldSeqNos.getOrDefault(new ReplicaId(node, shard), Long.MAX_VALUE)
+                                        <= pointSeqNo);
     }
 
     private long getPointSeqNo(ReplicaId replica) {

@@ -114,6 +114,7 @@ final class IndexNode {
             for (Tick tick : status.heldTicks()) {
                 if (previous == null || !previous.heldTicks().contains(tick)) {
                     checkers.read().checkHeldTick(replica, tick, readDocuments(status.shard(), tick.seqNo()));
+                    checkers.durability().recordHeldTick(replica, tick);
                     checkers.cutover().recordHeldTick(spec.region(), status.shard(), tick);
                 }
             }

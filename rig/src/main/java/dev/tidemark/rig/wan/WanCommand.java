@@ -22,7 +22,9 @@ public record WanCommand(Action action, String sourceRegion, String targetRegion
     public enum Action {
         CUT,
         HEAL,
-        LIMIT
+        LIMIT,
+        /** Adds the links and routes that the configuration has gained. */
+        RELOAD
     }
 
     /** Sends the command to a running emulator, and returns once it is in effect. */

@@ -19,9 +19,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -44,29 +47,47 @@ public final class WanEmulator implements AutoCloseable {
     private final EventLoopGroup loops;
     private final Map<RegionPair, LinkDirection> directions = new HashMap<>();
 
-    private WanEmulator(WanSpec spec) throws IOException {
-        controlSocket = new ServerSocket(spec.controlPort(), 0, LOOPBACK);
+    private final Set<WanSpec.Route> routes = new HashSet<>();
+    private final Supplier<WanSpec> specSource;
+
+    private WanEmulator(Supplier<WanSpec> specSource) throws IOException {
+        this.specSource = specSource;
+        controlSocket = new ServerSocket(specSource.get().controlPort(), 0, LOOPBACK);
         loops = Sockets.createEventLoopGroup(
                 "wan", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
-        for (WanSpec.Link link : spec.links()) {
-            EventLoop loop = loops.next();
-            directions.put(new RegionPair(link.region(), link.otherRegion()), new LinkDirection(loop, link));
-            directions.put(new RegionPair(link.otherRegion(), link.region()), new LinkDirection(loop, link));
-        }
     }
 
-    /** Returns once every port is bound. */
-    public static WanEmulator start(WanSpec spec) throws IOException {
-        WanEmulator emulator = new WanEmulator(spec);
-        for (WanSpec.Route route : spec.routes()) {
-            ChannelFuture bound = emulator.listen(route).awaitUninterruptibly();
-            if (!bound.isSuccess()) {
-                emulator.close();
-                throw new BindException("cannot listen on port " + route.listenPort() + ": " + bound.cause());
-            }
+    /** Returns once every port is bound. {@code specSource} is read again at each {@link WanCommand.Action#RELOAD}. */
+    public static WanEmulator start(Supplier<WanSpec> specSource) throws IOException {
+        WanEmulator emulator = new WanEmulator(specSource);
+        try {
+            emulator.loadSpec();
+        } catch (BindException e) {
+            emulator.close();
+            throw e;
         }
         Thread.ofPlatform().name("wan-control").start(emulator::serveCommands);
         return emulator;
+    }
+
+    private void loadSpec() throws BindException {
+        WanSpec spec = specSource.get();
+        for (WanSpec.Link link : spec.links()) {
+            EventLoop loop = loops.next();
+            directions.computeIfAbsent(
+                    new RegionPair(link.region(), link.otherRegion()), _ -> new LinkDirection(loop, link));
+            directions.computeIfAbsent(
+                    new RegionPair(link.otherRegion(), link.region()), _ -> new LinkDirection(loop, link));
+        }
+        for (WanSpec.Route route : spec.routes()) {
+            if (!routes.contains(route)) {
+                ChannelFuture bound = listen(route).awaitUninterruptibly();
+                if (!bound.isSuccess()) {
+                    throw new BindException("cannot listen on port " + route.listenPort() + ": " + bound.cause());
+                }
+                routes.add(route);
+            }
+        }
     }
 
     @Override
@@ -151,7 +172,11 @@ public final class WanEmulator implements AutoCloseable {
         }
     }
 
-    private void applyCommand(WanCommand command) {
+    private void applyCommand(WanCommand command) throws BindException {
+        if (command.action() == WanCommand.Action.RELOAD) {
+            loadSpec();
+            return;
+        }
         directions.forEach((pair, direction) -> {
             if (command.appliesTo(pair.source(), pair.target())) {
                 direction

@@ -93,7 +93,8 @@ class PlantedDefectTest {
         return replaceMessages(
                 RegisterValue.class,
                 value -> value.lagNanos() == null
-                        ? new RegisterValue(value.relay(), Tick.ZERO, value.incarnations(), false, null)
+                        ? new RegisterValue(
+                                value.relay(), Tick.ZERO, value.incarnations(), value.votingSet(), false, null)
                         : value);
     }
 
@@ -138,7 +139,8 @@ class PlantedDefectTest {
                 forwardedTick = Tick.selectNewer(forwardedTick, frame.batch().tick());
             }
             return message instanceof RegisterValue value
-                    ? new RegisterValue(value.relay(), forwardedTick, value.incarnations(), value.empty(), null)
+                    ? new RegisterValue(
+                            value.relay(), forwardedTick, value.incarnations(), value.votingSet(), value.empty(), null)
                     : message;
         }
     }

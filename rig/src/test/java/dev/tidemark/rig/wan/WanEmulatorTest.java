@@ -55,7 +55,7 @@ class WanEmulatorTest {
     void startNetwork() throws IOException {
         int[] ports = findFreePorts(4);
         controlPort = ports[0];
-        resources.add(WanEmulator.start(new WanSpec(
+        resources.add(WanEmulator.start(() -> new WanSpec(
                 controlPort,
                 List.of(new WanSpec.Link("east", "west", ROUND_TRIP.toNanos() / 1_000, 0)),
                 List.of(new WanSpec.Route(ports[1], "east", "west", ports[2])))));

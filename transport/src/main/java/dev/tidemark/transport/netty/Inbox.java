@@ -79,6 +79,11 @@ final class Inbox {
         });
     }
 
+    /** Makes every later delivery a rejection, which tells the sender that nothing was executed. */
+    void removeHandlers() {
+        handlers.clear();
+    }
+
     /** Decodes the frame on the calling thread, and submits it to its handler. */
     void deliverFrame(Frame frame, Lane lane, Responder responder) {
         Handler handler = handlers.get(frame.type());

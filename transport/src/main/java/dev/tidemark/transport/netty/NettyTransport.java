@@ -94,6 +94,11 @@ public final class NettyTransport implements AutoCloseable {
         return new RoleEndpoint(new Address(localNode, role));
     }
 
+    /** Refuses further messages to {@code role}, so that callers can safely try another node. Responses still leave. */
+    public void refuseMessages(Role role) {
+        getInbox(role).removeHandlers();
+    }
+
     /** Closes every connection and fails the pending calls. */
     @Override
     public void close() {

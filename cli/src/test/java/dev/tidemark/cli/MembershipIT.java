@@ -1,0 +1,203 @@
+package dev.tidemark.cli;
+
+import static dev.tidemark.cli.TestCluster.HOME;
+import static dev.tidemark.cli.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.rig.client.Credentials;
+import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestResponse;
+import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.rig.local.LocalClusterSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import tools.jackson.databind.JsonNode;
+
+/** Changes one running cluster step by step, under a load that tolerates no failed request. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class MembershipIT {
+    private static final String INDEX = "listings";
+    private static final String REMOTE = "us-west";
+
+    private static TestCluster cluster;
+    private static LocalCluster processes;
+    private static CheckedLoad load;
+    private static Path configFile;
+    private static String initialConfig;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.start("membership", LocalClusterSpec.builder().regionCount(2));
+        processes = cluster.getProcesses();
+        configFile = processes.getDirectory().resolve("cluster.yaml");
+        initialConfig = Files.readString(configFile);
+        load = new CheckedLoad(cluster, INDEX, REMOTE);
+        load.awaitProgress();
+    }
+
+    @AfterEach
+    void assertNoFailedRequest() {
+        load.awaitProgress();
+        assertThat(load.drainFailures()).isEmpty();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        try (TestCluster _ = cluster;
+                CheckedLoad runningLoad = load) {
+            runningLoad.stopAndVerify();
+        }
+    }
+
+    @Test
+    @Order(1)
+    void refusesInvalidChanges() throws IOException {
+        Map<RestRequest, String> reasons = Map.of(
+                RestRequest.create("POST", "/_cluster/nodes/us-west-1/_drain"), "at least 3 with role [relay]",
+                RestRequest.create("POST", "/_cluster/nodes/us-east-1/_drain"), "at least 3 with role [log]",
+                RestRequest.create("DELETE", "/_cluster/nodes/us-west-1"), "only a drained node",
+                RestRequest.create("DELETE", "/_cluster/regions/us-east"), "is the home region",
+                RestRequest.create("POST", "/_cluster/nodes", "{\"nodes\": [{\"name\": \"x\"}]}"), "missing key",
+                RestRequest.create("PUT", "/listings/_settings", "{\"number_of_shards\": 2}"), "only by a rebuild",
+                RestRequest.create("PUT", "/listings/_settings", "{\"number_of_replicas\": -1}"), "must be between");
+        for (Map.Entry<RestRequest, String> entry : reasons.entrySet()) {
+            RestResponse response = cluster.getTarget(REMOTE).execute(entry.getKey());
+            assertThat(response.status()).as(response.describe()).isEqualTo(400);
+            assertThat(response.describe()).contains(entry.getValue());
+        }
+    }
+
+    @Test
+    @Order(2)
+    void changesTheReplicaCountWithoutARebuild() throws IOException {
+        for (int replicaCount : List.of(0, 2, 1)) {
+            runClusterCommand("replicas " + INDEX + " " + replicaCount);
+            TestCluster.waitFor(replicaCount + " replicas")
+                    .untilAsserted(() -> assertThat(fetchNodes())
+                            .extracting(node -> node.path("replica_count").asInt())
+                            .containsOnly(replicaCount + 1));
+            load.awaitProgress();
+            processes.awaitGreen(TIMEOUT);
+        }
+        JsonNode settings = cluster.execute(REMOTE, "GET", "/" + INDEX + "/_settings", "");
+        assertThat(settings.at("/listings/settings/index/number_of_replicas").asString())
+                .isEqualTo("1");
+        JsonNode count = cluster.execute(REMOTE, "GET", "/" + INDEX + "/_count", "");
+        assertThat(count.at("/_replication/generation").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    @Order(3)
+    void addsAndRemovesARegion() throws IOException {
+        runLocalCommand("add-region eu");
+        runClusterCommand("add-region eu", "--config=" + configFile);
+        processes.awaitGreen(TIMEOUT);
+        try (RestClient client = new RestClient(1, Credentials.NONE)) {
+            RestTarget target =
+                    client.openTarget(processes.getEndpoints().getRegion("eu").gateways());
+            target.execute(RestRequest.create("POST", "/" + INDEX + "/_refresh"))
+                    .requireJson();
+        }
+        runClusterCommand("nodes");
+        runCommand("verify", getUrlOption());
+
+        runClusterCommand("remove-region eu");
+        load.awaitProgress();
+        assertThat(cluster.fetchReplicationStatus().path("regions").propertyNames())
+                .containsExactly(HOME, REMOTE);
+        assertThat(List.of("eu-1", "eu-2", "eu-3")).allMatch(processes::isRunning);
+        runLocalCommand("remove eu-1 eu-2 eu-3");
+    }
+
+    /** The old node has every role and keeps running, so each of its roles must be replaced and none may interfere. */
+    @Test
+    @Order(4)
+    void replacesARunningNodeOfEveryRole() throws IOException {
+        String leader = cluster.findLeader();
+        runLocalCommand("add us-east-4 --region us-east --roles log,relay,index,gateway");
+        assertThat(runClusterCommand("replace " + leader + " us-east-4", "--config=" + configFile))
+                .contains("safe to stop");
+        load.awaitProgress();
+        runLocalCommand("remove " + leader);
+        cluster.refreshTargets();
+        processes.awaitGreen(TIMEOUT);
+
+        JsonNode nodes = fetchNodes();
+        assertThat(nodes.has(leader)).isFalse();
+        assertThat(nodes.at("/us-east-4/voting_relay").asBoolean()).isTrue();
+        assertThat(nodes.at("/us-east-4/replica_count").asInt()).isEqualTo(2);
+    }
+
+    @Test
+    @Order(5)
+    void replacesADeadNodeByALeafRelay() throws IOException {
+        runLocalCommand("add us-west-4 --region us-west --roles relay,index");
+        runClusterCommand("add us-west-4", "--config=" + configFile);
+        TestCluster.waitFor("a replica to move to the leaf relay")
+                .until(() -> fetchNodes().at("/us-west-4/replica_count").asInt() == 1);
+        load.awaitProgress();
+        processes.awaitGreen(TIMEOUT);
+        assertThat(fetchNodes().at("/us-west-4/voting_relay").asBoolean()).isFalse();
+
+        processes.killNode("us-west-1");
+        runClusterCommand("remove us-west-1");
+        runLocalCommand("remove us-west-1");
+        processes.awaitGreen(TIMEOUT);
+        assertThat(fetchNodes().at("/us-west-4/voting_relay").asBoolean()).isTrue();
+    }
+
+    /** The original nodes restart with the original file, which names two nodes that are gone and none that is new. */
+    @Test
+    @Order(6)
+    void restartsEveryNodeInTurnWithAnOutdatedFile() throws IOException {
+        String currentConfig = Files.readString(configFile);
+        for (NodeSpec node : processes.getTopology().nodes()) {
+            Files.writeString(configFile, initialConfig.contains(node.name()) ? initialConfig : currentConfig);
+            runLocalCommand("stop " + node.name());
+            runLocalCommand("start " + node.name());
+            processes.awaitGreen(TIMEOUT);
+            assertThat(load.drainFailures())
+                    .as("during the restart of %s", node.name())
+                    .isEmpty();
+        }
+    }
+
+    private static JsonNode fetchNodes() throws IOException {
+        return cluster.execute(REMOTE, "GET", "/_cluster/nodes", "").required("nodes");
+    }
+
+    private static String getUrlOption() {
+        return "--url=" + processes.getEndpoints().getRegion(REMOTE).gateways().getFirst();
+    }
+
+    private static String runClusterCommand(String words, String... options) {
+        List<String> arguments = new ArrayList<>(List.of(options));
+        arguments.add(getUrlOption());
+        if (words.matches("(remove|replace) .*")) {
+            arguments.add("--timeout=" + TIMEOUT.toSeconds() + "s");
+        }
+        return runCommand("cluster " + words, arguments.toArray(String[]::new));
+    }
+
+    private static void runLocalCommand(String words) {
+        runCommand("local " + words, "--dir=" + processes.getDirectory());
+    }
+
+    private static String runCommand(String words, String... options) {
+        return ToolCommandsIT.runCommand(0, words, options);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.tidemark.gateway.admin;
+
+import static dev.tidemark.gateway.admin.HomeCalls.TIMEOUT_PARAMETERS;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.config.ClusterConfig;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.gateway.http.Access;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.home.api.AddNodesRequest;
+import dev.tidemark.home.api.CatalogResponse;
+import dev.tidemark.home.api.DrainNodeRequest;
+import dev.tidemark.home.api.GetNodesRequest;
+import dev.tidemark.home.api.GetNodesRequest.NodeList;
+import dev.tidemark.home.api.GetNodesRequest.NodeStatus;
+import dev.tidemark.home.api.RemoveNodeRequest;
+import dev.tidemark.home.api.RemoveRegionRequest;
+import dev.tidemark.home.api.SetReplicaCountRequest;
+import dev.tidemark.transport.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The endpoints that change the nodes, the regions and the replica counts of a running cluster. */
+public record MembershipRoutes(HomeCalls home, Settings settings) {
+    private static final int MAX_NODE_LIST_BYTES = 1 << 20;
+
+    public List<Route> listRoutes() {
+        return List.of(
+                Route.of("GET /_cluster/nodes", Access.READ, TIMEOUT_PARAMETERS, this::getNodes),
+                createChangeRoute("POST /_cluster/nodes", true, request -> new AddNodesRequest(parseNodes(request)))
+                        .withBody(),
+                createChangeRoute(
+                        "POST /_cluster/nodes/{node}/_drain",
+                        true,
+                        request -> new DrainNodeRequest(request.getPathVariable("{node}"), true)),
+                createChangeRoute(
+                        "DELETE /_cluster/nodes/{node}/_drain",
+                        true,
+                        request -> new DrainNodeRequest(request.getPathVariable("{node}"), false)),
+                createChangeRoute(
+                        "DELETE /_cluster/nodes/{node}",
+                        false,
+                        request -> new RemoveNodeRequest(request.getPathVariable("{node}"))),
+                createChangeRoute(
+                        "DELETE /_cluster/regions/{region}",
+                        false,
+                        request -> new RemoveRegionRequest(request.getPathVariable("{region}"))),
+                createChangeRoute(
+                                "PUT /{index}/_settings",
+                                true,
+                                request -> new SetReplicaCountRequest(
+                                        request.getIndexName(),
+                                        Layouts.parseReplicaCount(request.parseBodyObject(), settings)))
+                        .withBody());
+    }
+
+    private Route createChangeRoute(
+            String signature, boolean idempotent, Function<RestRequest, Request<CatalogResponse>> parser) {
+        return Route.of(signature, Access.ADMIN, TIMEOUT_PARAMETERS, request -> {
+            Request<CatalogResponse> change = parser.apply(request);
+            return (idempotent ? home.callIdempotent(request, change) : home.callOnce(request, change))
+                    .thenApply(_ -> RestResponse.ofAcknowledgement());
+        });
+    }
+
+    private static List<NodeSpec> parseNodes(RestRequest request) {
+        if (request.getRequiredBody().length > MAX_NODE_LIST_BYTES) {
+            throw ApiException.illegalArgument("expected a body of at most " + MAX_NODE_LIST_BYTES + " bytes");
+        }
+        try {
+            return ClusterConfig.parseNodes(
+                    "request body", request.parseBodyObject().toString());
+        } catch (IllegalArgumentException e) {
+            throw ApiException.illegalArgument(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private CompletableFuture<RestResponse> getNodes(RestRequest request) {
+        return home.callIdempotent(request, new GetNodesRequest()).thenApply(MembershipRoutes::formatNodes);
+    }
+
+    private static RestResponse formatNodes(NodeList list) {
+        ObjectNode body = Json.MAPPER.createObjectNode();
+        ObjectNode nodes = body.putObject("nodes");
+        for (NodeStatus node : list.nodes()) {
+            ObjectNode entry = Json.MAPPER.valueToTree(ClusterConfig.describeNode(node.spec()));
+            entry.put("state", node.state().toString())
+                    .put("safe_to_stop", node.state() == NodeState.DRAINED)
+                    .put("available", node.available())
+                    .put("voting_relay", node.votingRelay())
+                    .put("replica_count", node.replicaCount())
+                    .put("drain_blocker", node.drainBlocker());
+            nodes.set(node.spec().name(), entry);
+        }
+        return RestResponse.ofJson(200, body);
+    }
+}

@@ -1,0 +1,255 @@
+package dev.tidemark.home.catalog;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Rebuild;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.config.VotingSet;
+import dev.tidemark.core.mapping.Layouts;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+
+/** The transitions that change members or placement, with the conventions of {@link CatalogEditor}. */
+public final class MembershipEditor {
+    private static final int MAX_NODE_COUNT = 4_096;
+
+    private final CatalogEditor editor;
+    private final Catalog catalog;
+    private final Topology topology;
+
+    public MembershipEditor(CatalogEditor editor) {
+        this.editor = editor;
+        catalog = editor.catalog();
+        topology = catalog.topology();
+    }
+
+    /** A node that is a member already may differ only in its proxy ports, which a new region extends. */
+    public Catalog addNodes(List<NodeSpec> addedNodes) {
+        Map<String, NodeSpec> nodes = new LinkedHashMap<>();
+        topology.nodes().forEach(node -> nodes.put(node.name(), node));
+        for (NodeSpec node : addedNodes) {
+            NodeSpec previous = nodes.put(node.name(), node);
+            if (previous != null && !previous.withProxyPorts(node.proxyPorts()).equals(node)) {
+                throw ApiException.illegalArgument("node [" + node.name() + "] exists with another region, roles or "
+                        + "address; add the new node under another name, or drain and remove the old one first");
+            }
+            if (node.hasRole(Role.LOG) && !node.region().equals(topology.homeRegion())) {
+                throw ApiException.illegalArgument(
+                        "log node [" + node.name() + "] must be in the home region [" + topology.homeRegion() + "]");
+            }
+        }
+        List<NodeSpec> nodeList = List.copyOf(nodes.values());
+        checkAddresses(nodeList);
+        Topology extended = new Topology(topology.homeRegion(), nodeList);
+        List<String> newRegions = extended.listRegions().stream()
+                .filter(region -> !topology.listRegions().contains(region))
+                .toList();
+        Map<String, VotingSet> votingSets = new TreeMap<>(topology.votingSets());
+        newRegions.forEach(region -> votingSets.put(
+                region, VotingSet.createInitial(editor.seqNo(), extended.listNodes(region, Role.RELAY))));
+        Topology next = new Topology(topology.homeRegion(), nodeList, topology.nodeStates(), votingSets);
+        checkRoles(next, "cannot add the nodes");
+        Catalog result = createCatalog(next, catalog.indexes());
+        for (String region : newRegions) {
+            for (IndexMetadata index : List.copyOf(result.indexes())) {
+                result = placeIndex(result, index, region);
+            }
+        }
+        return result;
+    }
+
+    public Catalog drainNode(String node) {
+        if (getState(node) != NodeState.ACTIVE) {
+            return catalog;
+        }
+        Catalog next = setState(node, NodeState.DRAINING);
+        checkRoles(next.topology(), "cannot drain node [" + node + "] before another is added");
+        return next;
+    }
+
+    public Catalog cancelDrain(String node) {
+        if (getState(node) == NodeState.DRAINED) {
+            throw ApiException.illegalArgument("node [" + node + "] is drained already; remove it and add it again");
+        }
+        return setState(node, NodeState.ACTIVE);
+    }
+
+    public Catalog removeNode(String node) {
+        if (getState(node) != NodeState.DRAINED) {
+            throw ApiException.illegalArgument("node [" + node + "] is " + getState(node)
+                    + "; only a drained node can be removed: POST /_cluster/nodes/" + node + "/_drain");
+        }
+        return createCatalog(removeNodes(spec -> spec.name().equals(node), topology.votingSets()), catalog.indexes());
+    }
+
+    public Catalog removeRegion(String region) {
+        if (region.equals(topology.homeRegion())) {
+            throw ApiException.illegalArgument("region [" + region + "] is the home region, and cannot be removed");
+        }
+        if (!topology.listRegions().contains(region)) {
+            throw new ApiException(
+                    404,
+                    "resource_not_found_exception",
+                    "unknown region [" + region + "]; expected one of " + topology.listRegions());
+        }
+        return createCatalog(
+                removeNodes(node -> node.region().equals(region), removeKey(topology.votingSets(), region)),
+                catalog.indexes().stream()
+                        .map(index -> removeRegion(index, region))
+                        .toList());
+    }
+
+    /** Changes the layouts only. {@link ShardBalancer} then adds or drops the copies. */
+    public Catalog setReplicaCount(String indexName, int replicaCount) {
+        long indexId = catalog.getIndex(indexName).id();
+        return mapGenerations((index, generation) -> index.id() == indexId
+                ? new Generation(
+                        generation.number(),
+                        generation.beginSeqNo(),
+                        Layouts.setReplicaCount(generation.layout(), replicaCount),
+                        generation.source(),
+                        generation.placement())
+                : generation);
+    }
+
+    /** Ends the replacement that the voting set {@code version} began, which allows the region's next one. */
+    public Catalog admitRelay(String region, long version) {
+        VotingSet current = topology.getVotingSet(region);
+        return current.version() == version && current.joiningRelay() != null
+                ? setVotingSet(region, new VotingSet(editor.seqNo(), current.voters(), null))
+                : catalog;
+    }
+
+    Catalog setVotingSet(String region, VotingSet votingSet) {
+        Map<String, VotingSet> votingSets = new TreeMap<>(topology.votingSets());
+        votingSets.put(region, votingSet);
+        return createCatalog(
+                new Topology(topology.homeRegion(), topology.nodes(), topology.nodeStates(), votingSets),
+                catalog.indexes());
+    }
+
+    Catalog setState(String node, NodeState state) {
+        Map<String, NodeState> states = new TreeMap<>(topology.nodeStates());
+        states.put(node, state);
+        states.remove(node, NodeState.ACTIVE);
+        return createCatalog(
+                new Topology(topology.homeRegion(), topology.nodes(), states, topology.votingSets()),
+                catalog.indexes());
+    }
+
+    Catalog mapGenerations(BiFunction<IndexMetadata, Generation, Generation> change) {
+        return createCatalog(
+                topology,
+                catalog.indexes().stream()
+                        .map(index -> new IndexMetadata(
+                                index.id(),
+                                index.name(),
+                                index.generations().stream()
+                                        .map(generation -> change.apply(index, generation))
+                                        .toList(),
+                                index.activeGenerations(),
+                                index.rebuild()))
+                        .toList());
+    }
+
+    private NodeState getState(String node) {
+        if (topology.findNode(node).isEmpty()) {
+            throw new ApiException(404, "resource_not_found_exception", "unknown node [" + node + "]");
+        }
+        return topology.getState(node);
+    }
+
+    /** The new region serves the generation that home serves, and takes part in a running rebuild from there. */
+    private Catalog placeIndex(Catalog base, IndexMetadata index, String region) {
+        Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
+        activeGenerations.put(
+                region, index.getActiveGeneration(topology.homeRegion()).number());
+        List<Generation> generations = index.generations().stream()
+                .map(generation -> generation.withPlacement(
+                        region,
+                        ShardPlacement.placeShards(base, generation.layout(), editor.replicaCountsByRegion())
+                                .getOrDefault(region, List.of())))
+                .toList();
+        IndexMetadata placed =
+                new IndexMetadata(index.id(), index.name(), generations, activeGenerations, index.rebuild());
+        return createCatalog(
+                base.topology(),
+                base.indexes().stream()
+                        .map(other -> other.id() == index.id() ? placed : other)
+                        .toList());
+    }
+
+    private static IndexMetadata removeRegion(IndexMetadata index, String region) {
+        Map<String, Integer> activeGenerations = removeKey(index.activeGenerations(), region);
+        int targetNumber = index.getTargetGeneration().number();
+        List<Generation> generations = index.generations().stream()
+                .filter(generation ->
+                        generation.number() == targetNumber || activeGenerations.containsValue(generation.number()))
+                .map(generation -> new Generation(
+                        generation.number(),
+                        generation.beginSeqNo(),
+                        generation.layout(),
+                        generation.source(),
+                        removeKey(generation.placement(), region)))
+                .toList();
+        Rebuild rebuild = index.rebuild();
+        if (rebuild != null) {
+            List<String> cutoverRegions = rebuild.cutoverRegions().stream()
+                    .filter(other -> !other.equals(region))
+                    .toList();
+            rebuild = new Rebuild(
+                    rebuild.generation(), rebuild.state(), rebuild.manualCutover(), cutoverRegions, rebuild.error());
+        }
+        return new IndexMetadata(index.id(), index.name(), generations, activeGenerations, rebuild);
+    }
+
+    private Topology removeNodes(Predicate<NodeSpec> removed, Map<String, VotingSet> votingSets) {
+        Map<String, NodeState> states = new TreeMap<>(topology.nodeStates());
+        states.keySet().removeIf(node -> removed.test(topology.getNode(node)));
+        return new Topology(
+                topology.homeRegion(),
+                topology.nodes().stream().filter(removed.negate()).toList(),
+                states,
+                votingSets);
+    }
+
+    private Catalog createCatalog(Topology nextTopology, List<IndexMetadata> indexes) {
+        return nextTopology.equals(topology) && indexes.equals(catalog.indexes())
+                ? catalog
+                : new Catalog(editor.seqNo(), catalog.history(), nextTopology, indexes, catalog.settings());
+    }
+
+    private static <V> Map<String, V> removeKey(Map<String, V> map, String key) {
+        Map<String, V> remaining = new LinkedHashMap<>(map);
+        remaining.remove(key);
+        return remaining;
+    }
+
+    private static void checkRoles(Topology next, String refusal) {
+        next.findRoleShortage().ifPresent(shortage -> {
+            throw ApiException.illegalArgument(refusal + ": " + shortage);
+        });
+    }
+
+    private static void checkAddresses(List<NodeSpec> nodes) {
+        if (nodes.size() > MAX_NODE_COUNT) {
+            throw ApiException.illegalArgument("expected at most " + MAX_NODE_COUNT + " nodes, got " + nodes.size());
+        }
+        Map<String, String> ownersByAddress = new HashMap<>();
+        for (NodeSpec node : nodes) {
+            node.claimAddresses(ownersByAddress).ifPresent(conflict -> {
+                throw ApiException.illegalArgument("cannot add node [" + node.name() + "]: " + conflict);
+            });
+        }
+    }
+}

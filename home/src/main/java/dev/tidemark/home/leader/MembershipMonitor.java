@@ -1,0 +1,71 @@
+package dev.tidemark.home.leader;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.api.GetNodesRequest.NodeList;
+import dev.tidemark.home.api.GetNodesRequest.NodeStatus;
+import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.RegionReconciler;
+import dev.tidemark.home.sequencer.LeaderTerm;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Advances drains and shard moves on the regions' reports, and describes the nodes. Confined to the loop. */
+final class MembershipMonitor {
+    /** A plan visits every shard of a region, on the sequencer's thread. */
+    private static final Duration PLAN_INTERVAL = Duration.ofMillis(250);
+
+    private final EventLoop loop;
+    private final RegionMonitor regions;
+    private final int maxMoveCount;
+    private final Map<String, Long> planNanosByRegion = new HashMap<>();
+
+    MembershipMonitor(LeaderTerm term, RegionMonitor regions) {
+        this.loop = term.loop();
+        this.regions = regions;
+        maxMoveCount = term.settings().get(HomeSettings.MAX_CONCURRENT_MOVES);
+    }
+
+    /** Returns the catalog after the step that the report calls for. */
+    Catalog evaluateReport(RegionStatus status, CatalogEditor editor) {
+        Long planNanos = planNanosByRegion.get(status.region());
+        if (planNanos != null && loop.getNanoTime() - planNanos < PLAN_INTERVAL.toNanos()) {
+            return editor.catalog();
+        }
+        planNanosByRegion.put(status.region(), loop.getNanoTime());
+        return new RegionReconciler(editor, status).planStep(maxMoveCount);
+    }
+
+    NodeList describeNodes(CatalogEditor editor) {
+        return new NodeList(editor.catalog().topology().nodes().stream()
+                .map(node -> describeNode(editor, node))
+                .toList());
+    }
+
+    private NodeStatus describeNode(CatalogEditor editor, NodeSpec node) {
+        Topology topology = editor.catalog().topology();
+        NodeState state = topology.getState(node.name());
+        Optional<RegionReconciler> report = regions.findNewestStatus(node.region())
+                .filter(_ -> state != NodeState.DRAINED && regions.isReachable(node.region()))
+                .map(status -> new RegionReconciler(editor, status))
+                .filter(RegionReconciler::isReportCurrent);
+        return new NodeStatus(
+                node,
+                state,
+                report.map(found -> !found.status().unavailableNodes().contains(node.name()))
+                        .orElse(null),
+                topology.listVotingRelays(node.region()).contains(node.name()),
+                RegionReconciler.countPlacedReplicas(editor.catalog(), node),
+                state == NodeState.DRAINING
+                        ? report.flatMap(found -> found.findDrainBlocker(node))
+                                .orElse("the leader waits for a report of region [" + node.region() + "]")
+                        : null);
+    }
+}

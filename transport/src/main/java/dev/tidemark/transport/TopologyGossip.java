@@ -1,0 +1,133 @@
+package dev.tidemark.transport;
+
+import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.catalog.Membership.Snapshot;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.runtime.StateFile;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores a node's newest topology, and exchanges it with other nodes. A running node learns changes from the log; this
+ * serves one whose sources of the log have all been replaced while it was down. Confined to a loop that may block.
+ */
+public final class TopologyGossip {
+    private static final Logger LOG = LoggerFactory.getLogger(TopologyGossip.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    record TopologyRequest(long knownSeqNo) implements Request<TopologyResponse> {
+        @Override
+        public Class<TopologyResponse> getResponseType() {
+            return TopologyResponse.class;
+        }
+    }
+
+    /** {@code snapshot} is present if it is newer than the requester's. */
+    record TopologyResponse(long knownSeqNo, @Nullable Snapshot snapshot) {}
+
+    record TopologyUpdate(Snapshot snapshot) implements Message {}
+
+    private final RoleContext context;
+    private final Membership membership;
+    private final StateFile<Snapshot> file;
+    private Snapshot storedSnapshot;
+    private int peerIndex;
+
+    private TopologyGossip(RoleContext context, Disk disk) {
+        this.context = context;
+        membership = context.membership();
+        file = createFile(disk);
+        storedSnapshot = membership.getSnapshot();
+        peerIndex = context.node().name().hashCode();
+    }
+
+    /** Returns the membership of {@code node} at start-up: the stored topology, or else the configured one. */
+    public static Membership loadMembership(Disk disk, Topology configuredTopology, String node) {
+        Membership membership = new Membership(configuredTopology, node);
+        try {
+            createFile(disk).readValue().ifPresent(membership::offerSnapshot);
+        } catch (StateFile.CorruptFileException e) {
+            LOG.error("{}; starting from the nodes in the configuration file", e.getMessage());
+        }
+        return membership;
+    }
+
+    /** {@code context} must have the endpoint of {@link #getGossipRole}. */
+    public static void start(RoleContext context, Disk disk) {
+        TopologyGossip gossip = new TopologyGossip(context, disk);
+        context.endpoint().onRequest(TopologyRequest.class, context.loop(), (_, request) -> {
+            Snapshot own = context.membership().getSnapshot();
+            return CompletableFuture.completedFuture(
+                    new TopologyResponse(own.seqNo(), own.seqNo() > request.knownSeqNo() ? own : null));
+        });
+        context.endpoint()
+                .onMessage(
+                        TopologyUpdate.class,
+                        context.loop(),
+                        (_, update) -> context.membership().offerSnapshot(update.snapshot()));
+        context.loop().execute(() -> gossip.listPeers().forEach(gossip::exchangeTopology));
+        context.loop().schedulePeriodically(INTERVAL, gossip::runRound);
+    }
+
+    public static Role getGossipRole(NodeSpec node) {
+        return Collections.min(node.roles());
+    }
+
+    private static StateFile<Snapshot> createFile(Disk disk) {
+        return new StateFile<>(disk, "node.topology", FORMAT_VERSION, Snapshot.class);
+    }
+
+    private void runRound() {
+        storeSnapshot();
+        List<NodeSpec> peers = listPeers();
+        if (!peers.isEmpty()) {
+            exchangeTopology(peers.get(Math.floorMod(peerIndex++, peers.size())));
+        }
+    }
+
+    private void storeSnapshot() {
+        Snapshot snapshot = membership.getSnapshot();
+        if (snapshot.equals(storedSnapshot)) {
+            return;
+        }
+        try {
+            file.writeValue(snapshot);
+            storedSnapshot = snapshot;
+        } catch (UncheckedIOException e) {
+            LOG.warn("cannot store the topology; retrying: {}", e.getMessage());
+        }
+    }
+
+    private List<NodeSpec> listPeers() {
+        return context.getTopology().nodes().stream()
+                .filter(node -> !node.name().equals(context.node().name())
+                        && (node.hasRole(Role.LOG)
+                                || node.region().equals(context.node().region())))
+                .toList();
+    }
+
+    private void exchangeTopology(NodeSpec peer) {
+        Address address = new Address(peer.name(), getGossipRole(peer));
+        Snapshot own = membership.getSnapshot();
+        context.endpoint()
+                .call(address, Lane.CONTROL, new TopologyRequest(own.seqNo()), TIMEOUT)
+                .thenAccept(response -> {
+                    if (response.snapshot() != null) {
+                        membership.offerSnapshot(response.snapshot());
+                    } else if (response.knownSeqNo() < own.seqNo()) {
+                        context.endpoint().send(address, Lane.CONTROL, new TopologyUpdate(own));
+                    }
+                });
+    }
+}
