@@ -47,6 +47,9 @@ public final class ReplicaManager {
         @Nullable
         CompletableFuture<Void> discarded;
 
+        /** The first catalog that this process saw without a use for the shard. */
+        long obsoleteCatalogSeqNo = Long.MAX_VALUE;
+
         long neededNanos;
         long failedNanos;
         long reopenDelayNanos;
@@ -189,11 +192,24 @@ public final class ReplicaManager {
                 deleteShard(shard, slot);
             } else if (placedShards.contains(shard) || current.awaitsNewHolders(shard, pointHistory.getRecentSeqNo())) {
                 slot.neededNanos = now;
+                slot.obsoleteCatalogSeqNo = Long.MAX_VALUE;
                 maybeOpenReplica(shard, slot, current.findGeneration(shard).orElseThrow());
             } else if (now - slot.neededNanos > DELETION_DELAY.toNanos() && !current.isAheadOfCatalog(shard)) {
-                deleteShard(shard, slot);
+                retireShard(shard, slot, current.view());
             }
             findReplica(shard).ifPresent(replica -> replica.update(windowSize));
+        }
+    }
+
+    /** The view's point may be older than the region's, which may read the shard under a catalog between the view's two. */
+    private void retireShard(ShardId shard, Slot slot, RegionLink.View view) {
+        slot.obsoleteCatalogSeqNo =
+                Math.min(slot.obsoleteCatalogSeqNo, view.latestCatalog().seqNo());
+        if (view.pointCatalog().seqNo() >= slot.obsoleteCatalogSeqNo) {
+            deleteShard(shard, slot);
+        } else {
+            closeReplica(shard, slot);
+            link.removeReplica(shard);
         }
     }
 
