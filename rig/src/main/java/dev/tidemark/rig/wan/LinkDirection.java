@@ -59,6 +59,7 @@ final class LinkDirection {
 
     void applyCommand(WanCommand command) {
         switch (command.action()) {
+            case RELOAD -> {}
             case CUT -> cut = true;
             case LIMIT -> setCap(command.bitsPerSecond());
             case HEAL -> {
