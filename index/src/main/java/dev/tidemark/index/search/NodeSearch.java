@@ -42,6 +42,7 @@ final class NodeSearch {
     private final ShardSearchRequest request;
     private final SearchLimits limits;
     private final SearchDeadline deadline;
+    private final FetchBudget fetchBudget;
     private final Schema schema;
     private final SearchDefinition search;
     private final List<Segment> segments = new ArrayList<>();
@@ -53,7 +54,13 @@ final class NodeSearch {
 
     private record RankedSegment(int index, @Nullable Object bestValue) {}
 
-    NodeSearch(ShardSearchRequest request, List<ShardView> views, SearchLimits limits, SearchDeadline deadline) {
+    NodeSearch(
+            ShardSearchRequest request,
+            List<ShardView> views,
+            SearchLimits limits,
+            SearchDeadline deadline,
+            FetchBudget fetchBudget) {
+        this.fetchBudget = fetchBudget;
         this.request = request;
         this.limits = limits;
         this.deadline = deadline;
@@ -193,7 +200,7 @@ final class NodeSearch {
         long renderedEnd = estimateShare((long) search.from() + search.size(), SHARE_MARGIN);
         List<Hit> hits = new ArrayList<>(candidates.size());
         StoredDocuments[] documents = new StoredDocuments[segments.size()];
-        long byteCount = 0;
+
         for (Candidate candidate : candidates) {
             byte[] json = null;
             if (hits.size() >= firstRendered && hits.size() < renderedEnd) {
@@ -208,8 +215,7 @@ final class NodeSearch {
                                 candidate.docId(), segment.view().getShard().indexId()));
                 json = JsonOutput.writeObject(
                         document.source().length + 256, output -> writeHit(candidate, document, order, output));
-                byteCount += json.length;
-                limits.checkFetchBytes(byteCount);
+                fetchBudget.addBytes(json.length);
                 deadline.throwIfExpired();
             }
             hits.add(new Hit(order.encodeKey(candidate.values()), json));

@@ -22,9 +22,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.apache.lucene.search.IndexSearcher;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,7 @@ public final class ShardSearchService implements AutoCloseable {
     private final RoleContext context;
     private final ShardViews shardViews;
     private final SearchLimits limits;
+    private final Semaphore largeFetchPermits;
     private final ThreadPoolExecutor pool;
     private final Set<ActiveSearch> activeSearches = ConcurrentHashMap.newKeySet();
     private final Timer executionTimer;
@@ -48,6 +50,7 @@ public final class ShardSearchService implements AutoCloseable {
         this.context = context;
         this.shardViews = shardViews;
         limits = SearchLimits.readLimits(context.settings());
+        largeFetchPermits = FetchBudget.createPermits(limits);
         int configuredCount = context.settings().get(SearchSettings.THREAD_COUNT);
         int threadCount =
                 configuredCount > 0 ? configuredCount : Runtime.getRuntime().availableProcessors();
@@ -78,8 +81,10 @@ public final class ShardSearchService implements AutoCloseable {
         SearchLimits defaults = SearchLimits.readLimits(Settings.DEFAULTS);
         SearchDeadline deadline = new SearchDeadline(context.loop(), defaults.timeout());
         Json.BINARY_MAPPER.readValue(Json.BINARY_MAPPER.writeValueAsBytes(request), ShardSearchRequest.class);
-        Json.BINARY_MAPPER.writeValueAsBytes(
-                new NodeSearch(request, List.of(view), defaults, deadline).executeSearch());
+        try (FetchBudget budget = new FetchBudget(defaults, largeFetchPermits)) {
+            Json.BINARY_MAPPER.writeValueAsBytes(
+                    new NodeSearch(request, List.of(view), defaults, deadline, budget).executeSearch());
+        }
     }
 
     private CompletableFuture<ShardSearchResponse> handleSearch(Address sender, ShardSearchRequest request) {
@@ -89,7 +94,8 @@ public final class ShardSearchService implements AutoCloseable {
         return submitRead(
                         request.watermark(),
                         request.shards(),
-                        views -> new NodeSearch(request, views, limits, search.deadline()).executeSearch())
+                        (views, budget) ->
+                                new NodeSearch(request, views, limits, search.deadline(), budget).executeSearch())
                 .whenComplete((_, _) -> activeSearches.remove(search));
     }
 
@@ -105,9 +111,9 @@ public final class ShardSearchService implements AutoCloseable {
     private CompletableFuture<FoundDocuments> handleGet(ShardGetRequest request) {
         List<ShardId> shards =
                 request.lookups().stream().map(ShardGetRequest.ShardIds::shard).toList();
-        return submitRead(request.watermark(), shards, views -> {
+        return submitRead(request.watermark(), shards, (views, budget) -> {
             List<Put> documents = new ArrayList<>();
-            long byteCount = 0;
+
             for (int i = 0; i < views.size(); i++) {
                 ShardView view = views.get(i);
                 for (String id : request.lookups().get(i).ids()) {
@@ -119,8 +125,7 @@ public final class ShardSearchService implements AutoCloseable {
                                     id));
                     if (document != null) {
                         documents.add(document);
-                        byteCount += document.source().length;
-                        limits.checkFetchBytes(byteCount);
+                        budget.addBytes(document.source().length);
                     }
                 }
             }
@@ -130,7 +135,7 @@ public final class ShardSearchService implements AutoCloseable {
 
     /** Acquires the views before queueing: the replicas release a tick soon after the read point has passed it. */
     private <R> CompletableFuture<R> submitRead(
-            long watermark, List<ShardId> shards, Function<List<ShardView>, R> read) {
+            long watermark, List<ShardId> shards, BiFunction<List<ShardView>, FetchBudget, R> read) {
         List<ShardView> views = new ArrayList<>(shards.size());
         try {
             for (ShardId shard : shards) {
@@ -156,10 +161,10 @@ public final class ShardSearchService implements AutoCloseable {
         }
     }
 
-    private <R> R executeRead(List<ShardView> views, Function<List<ShardView>, R> read) {
+    private <R> R executeRead(List<ShardView> views, BiFunction<List<ShardView>, FetchBudget, R> read) {
         long startNanos = context.loop().getNanoTime();
-        try {
-            return read.apply(views);
+        try (FetchBudget budget = new FetchBudget(limits, largeFetchPermits)) {
+            return read.apply(views, budget);
         } catch (ShardReadException e) {
             LOG.error("Read failed", e);
             shardViews.failReplica(e.getShard(), e);
