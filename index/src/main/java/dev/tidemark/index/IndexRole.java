@@ -18,6 +18,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,12 +35,18 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private static final int DISK_THREAD_COUNT = 8;
     private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
+    /** Applies to refreshes, merges and scans while there are no searches. */
+    private static final Duration WRITER_VERIFICATION_INTERVAL = Duration.ofSeconds(1);
+
     private final List<ExecutorService> pools = new ArrayList<>();
     private final CompletableFuture<Void> warmedUp = new CompletableFuture<>();
     private final LuceneNodeStorage storage;
     private final ReplicaManager replicas;
     private final ReplicaVerifyService verifyService;
     private final ShardSearchService searchService;
+
+    private final long verificationIntervalNanos;
+    private volatile long lastExpiryNanos = System.nanoTime();
 
     private IndexRole(RoleContext context, Path directory) throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
@@ -49,10 +56,10 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 createPool("index-disk-", DISK_THREAD_COUNT, () -> {}));
         IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
         storage = new LuceneNodeStorage(directory, metrics);
-        context.loop()
-                .schedulePeriodically(
-                        context.settings().get(IndexSettings.BLOCK_VERIFICATION_INTERVAL),
-                        storage::expireVerifiedBlocks);
+        context.loop().schedulePeriodically(WRITER_VERIFICATION_INTERVAL, storage::expireVerifiedBlocks);
+        verificationIntervalNanos = context.settings()
+                .get(IndexSettings.BLOCK_VERIFICATION_INTERVAL)
+                .toNanos();
         NodeServices services = new NodeServices(
                 context,
                 storage,
@@ -93,6 +100,11 @@ public final class IndexRole implements ShardViews, AutoCloseable {
 
     @Override
     public Optional<ShardView> acquireView(ShardId shard, long seqNo) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastExpiryNanos >= verificationIntervalNanos) {
+            storage.expireVerifiedBlocks();
+            lastExpiryNanos = nowNanos;
+        }
         return replicas.acquireTick(shard, seqNo)
                 .map(tick -> new SnapshotView(
                         shard, tick.layout(), (LuceneSnapshot) tick.held().snapshot()));

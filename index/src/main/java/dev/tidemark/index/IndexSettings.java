@@ -11,9 +11,12 @@ public final class IndexSettings {
     /** The least time between two verifications of all checksums of a replica's commit. */
     public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration("index.scrub_interval", "30s");
 
-    /** How long a verified block of a Lucene file is read without another verification. */
+    /**
+     * A search verifies each block that it reads, unless that was done within this time before it arrived. With 0, the
+     * search threads expire each other's verifications, which costs CPU; see journal/disk-faults.md.
+     */
     public static final Setting<Duration> BLOCK_VERIFICATION_INTERVAL =
-            Setting.ofDuration("index.block_verification_interval", "1s");
+            Setting.ofDuration("index.block_verification_interval", "10ms");
 
     /** The source bytes of one backfill chunk. */
     public static final Setting<Long> BACKFILL_CHUNK_BYTES = Setting.ofBytes("backfill.chunk_bytes", "512kb");
