@@ -47,7 +47,7 @@ public final class GatewayRole implements AutoCloseable {
         HomeCalls homeCalls = new HomeCalls(home, context.settings().get(GatewaySettings.WRITE_TIMEOUT));
         // The first match wins: the most frequent routes come first, and GET /metrics precedes GET /{index}.
         List<Route> routes = new ArrayList<>();
-        routes.addAll(new ReadRoutes(new ReadOperations(context, reader), protocol).listRoutes());
+        routes.addAll(new ReadRoutes(new ReadOperations(context, reader, workers), protocol).listRoutes());
         routes.addAll(new WriteRoutes(context, home, waiter, workers).listRoutes());
         routes.addAll(new ClusterRoutes(context, home, reader).listRoutes());
         routes.addAll(new MonitoringRoutes(context, workers).listRoutes());

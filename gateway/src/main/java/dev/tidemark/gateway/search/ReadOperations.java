@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.search;
 
+import java.util.concurrent.Executor;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.DocumentRecord.Put;
@@ -30,7 +31,11 @@ import org.jspecify.annotations.Nullable;
  * work on the index nodes.
  */
 public final class ReadOperations {
+    /** A read continues on the transport's threads, which also carry the heartbeats, unless its body is larger. */
+    private static final int MAX_INLINE_BODY_BYTES = 8 * 1024;
+
     private final RoleContext context;
+    private final Executor workers;
     private final RegionReader regionReader;
     private final SearchLimits limits;
     private final Counter repeatCounter;
@@ -39,8 +44,9 @@ public final class ReadOperations {
     private record Read(
             String indexName, BiFunction<ReadTask, ReadSession, CompletableFuture<ResponseWriter>> attempt) {}
 
-    public ReadOperations(RoleContext context, RegionReader regionReader) {
-        this.context = context;
+    public ReadOperations(RoleContext context, RegionReader regionReader, Executor workers) {
+this.context = context;
+this.workers = workers;
         this.regionReader = regionReader;
         this.limits = SearchLimits.readLimits(context.settings());
         repeatCounter = context.metrics().counter("tidemark.search.repeated");
@@ -48,17 +54,17 @@ public final class ReadOperations {
 
     public CompletableFuture<ReadResponse> search(
             @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
-        return executeRead(demand, () -> createSearchRead(ReadRequests.parseSearch(indexName, parameters, body)));
+        return executeRead(demand, selectExecutor(body), () -> createSearchRead(ReadRequests.parseSearch(indexName, parameters, body)));
     }
 
     public CompletableFuture<ReadResponse> count(
             @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
-        return executeRead(demand, () -> createSearchRead(ReadRequests.parseCount(indexName, parameters, body)));
+        return executeRead(demand, selectExecutor(body), () -> createSearchRead(ReadRequests.parseCount(indexName, parameters, body)));
     }
 
     public CompletableFuture<ReadResponse> multiSearch(
             @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
-        return executeRead(demand, () -> {
+        return executeRead(demand, selectExecutor(body), () -> {
             List<Search> searches = ReadRequests.parseMultiSearch(indexName, parameters, body);
             return new Read(
                     searches.getFirst().indexName(),
@@ -68,7 +74,7 @@ public final class ReadOperations {
 
     public CompletableFuture<ReadResponse> multiGet(
             @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
-        return executeRead(demand, () -> {
+        return executeRead(demand, workers, () -> {
             List<Item> items = ReadRequests.parseMultiGet(indexName, parameters, body);
             return createLookupRead(
                     items,
@@ -87,7 +93,7 @@ public final class ReadOperations {
 
     public CompletableFuture<ReadResponse> getDocument(
             String indexName, String id, Map<String, String> parameters, FreshnessDemand demand) {
-        return executeRead(demand, () -> {
+        return executeRead(demand, parameters.isEmpty() ? Runnable::run : workers, () -> {
             Item item = new Item(indexName, id, ReadRequests.parseGetParameters(parameters));
             return createLookupRead(List.of(item), lookup -> {
                 Put document = lookup.findDocument(item);
@@ -103,7 +109,7 @@ public final class ReadOperations {
     /** Returns the bare source, so only the headers report the read point. */
     public CompletableFuture<ReadResponse> getSource(
             String indexName, String id, Map<String, String> parameters, FreshnessDemand demand) {
-        return executeRead(demand, () -> {
+        return executeRead(demand, parameters.isEmpty() ? Runnable::run : workers, () -> {
             Item item = new Item(indexName, id, ReadRequests.parseGetParameters(parameters));
             if (!item.source().enabled()) {
                 throw new ApiException(
@@ -141,7 +147,12 @@ public final class ReadOperations {
                 (_, session) -> DocumentLookup.lookUpDocuments(session, items).thenApply(renderer));
     }
 
-    private CompletableFuture<ReadResponse> executeRead(FreshnessDemand demand, Supplier<Read> parser) {
+    private Executor selectExecutor(byte[] body) {
+        return body.length <= MAX_INLINE_BODY_BYTES ? Runnable::run : workers;
+    }
+
+    /** {@code executor} starts each attempt and renders the response, which for a lookup includes its source filter. */
+    private CompletableFuture<ReadResponse> executeRead(FreshnessDemand demand, Executor executor, Supplier<Read> parser) {
         ReadTask task = new ReadTask(context.loop(), repeatCounter);
         Read read;
         try {
@@ -152,13 +163,13 @@ public final class ReadOperations {
         CompletableFuture<ReadResult<ResponseWriter>> result = regionReader.read(
                 demand,
                 session -> CompletableFuture.completedFuture(session)
-                        .thenCompose(_ -> read.attempt().apply(task, session)));
-        CompletableFuture<ReadResponse> response = result.thenApply(outcome -> switch (outcome) {
+                        .thenComposeAsync(_ -> read.attempt().apply(task, session), executor));
+        CompletableFuture<ReadResponse> response = result.thenApplyAsync(outcome -> switch (outcome) {
             case ReadResult.Success<ResponseWriter> success -> success.value().writeResponse(success.point());
             case ReadResult.Failure<ResponseWriter> failure ->
                 ResponseWriter.createErrorWriter(read.indexName(), failure.error())
                         .writeResponse(failure.point());
-        });
+}, executor);
         response.whenComplete((_, _) -> {
             if (response.isCancelled() && result.cancel(false)) {
                 cancelTask(task);
