@@ -1,5 +1,7 @@
 package dev.tidemark.home.leader;
 
+import java.util.List;
+import java.util.HashMap;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
@@ -147,7 +149,21 @@ final class CatalogService {
         }
     }
 
-    private static Catalog checkSize(Catalog catalog) {
+    /** A catalog that exhausts a node's memory would do so again after every restart. */
+    private Catalog checkSize(Catalog catalog) {
+        int maxReplicaCount = term.settings().get(HomeSettings.MAX_REPLICAS_PER_NODE);
+        Map<String, Integer> replicaCounts = new HashMap<>();
+        catalog.indexes().stream()
+                .flatMap(index -> index.generations().stream())
+                .flatMap(generation -> generation.placement().values().stream())
+                .flatMap(List::stream)
+                .flatMap(List::stream)
+                .forEach(node -> {
+                    if (replicaCounts.merge(node, 1, Integer::sum) > maxReplicaCount) {
+                        throw ApiException.illegalArgument("node [" + node + "] would hold more replicas than ["
+                                + HomeSettings.MAX_REPLICAS_PER_NODE.key() + "] of " + maxReplicaCount);
+                    }
+                });
         int byteCount = Json.BINARY_MAPPER.writeValueAsBytes(catalog).length;
         if (byteCount > MAX_CATALOG_BYTES) {
             throw ApiException.illegalArgument("the definitions of all indexes would have " + byteCount
