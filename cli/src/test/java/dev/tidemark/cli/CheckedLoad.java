@@ -1,5 +1,10 @@
 package dev.tidemark.cli;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Comparator;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.rig.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.rig.client.RequestFailedException;
@@ -38,8 +43,11 @@ final class CheckedLoad implements AutoCloseable {
     private static final int BULK_SIZE = 10;
     private static final long PAUSE_MILLIS = 40;
 
-    /** Requests rotate over a region's gateways, and a paused one answers none of them. */
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
+    /** A later response counts as a failure, but is still checked. Only a paused gateway is not awaited longer. */
+    private static final Duration MAX_RESPONSE_TIME = Duration.ofSeconds(4);
+
+    /** The gateways of {@code region}, of which the last is paused. */
+    private record Pause(String region, List<RestTarget> gateways, AtomicInteger requestCount) {}
 
     private record Write(String id, long version, boolean delete) {
         String toBulkLines() {
@@ -63,6 +71,7 @@ final class CheckedLoad implements AutoCloseable {
     private final List<Future<?>> tasks = new ArrayList<>();
     private final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
     private volatile boolean stopped;
+private volatile @Nullable Pause pause;
 
     /** Creates {@code index} with three shards, and starts to write through the gateways of {@code writeRegion}. */
     CheckedLoad(TestCluster cluster, String index, String writeRegion) throws IOException {
@@ -70,7 +79,7 @@ final class CheckedLoad implements AutoCloseable {
         this.index = index;
         cluster.createIndex(index, """
                 {"settings": {"number_of_shards": 3}, "mappings": {"properties": {"price": {"type": "long"}}}}""");
-        tasks.add(executor.submit(() -> runWriter(cluster.getTarget(writeRegion))));
+        tasks.add(executor.submit(() -> runWriter(writeRegion)));
         cluster.listRegions().forEach(region -> tasks.add(executor.submit(() -> runReader(region))));
     }
 
@@ -96,6 +105,24 @@ final class CheckedLoad implements AutoCloseable {
         List<String> drained = new ArrayList<>();
         failures.drainTo(drained);
         return drained;
+    }
+
+    /** As {@link #awaitProgress()}, while {@code node}, which has the gateway role, is paused. */
+    void awaitProgressDuringPause(String node) {
+        LocalCluster processes = cluster.getProcesses();
+        NodeSpec spec = processes.getTopology().getNode(node);
+        List<RestTarget> gateways = processes.getEndpoints().getRegion(spec.region()).gateways().stream()
+                .sorted(Comparator.comparing(gateway -> gateway.getPort() == spec.httpPort()))
+                .map(cluster::openTarget)
+                .toList();
+        pause = new Pause(spec.region(), gateways, new AtomicInteger());
+        processes.pauseNode(node);
+        try {
+            awaitProgress();
+        } finally {
+            processes.resumeNode(node);
+            pause = null;
+        }
     }
 
     /** Stops the load, and checks that every region comes to hold exactly the saved documents. */
@@ -129,7 +156,18 @@ final class CheckedLoad implements AutoCloseable {
         }
     }
 
-    private Void runWriter(RestTarget target) throws IOException, InterruptedException {
+    /** Sends {@code request} to the region's next gateway, paused or not. */
+private RestResponse sendRequest(String region, RestRequest request) throws IOException {
+Pause current = pause;
+if (current == null || !current.region().equals(region)) {
+return cluster.getTarget(region).execute(request);
+}
+List<RestTarget> gateways = current.gateways();
+int position = current.requestCount().getAndIncrement() % gateways.size();
+return gateways.get(position).execute(position == gateways.size() - 1 ? request.withTimeout(MAX_RESPONSE_TIME) : request);
+}
+
+    private Void runWriter(String region) throws IOException, InterruptedException {
         Random random = new Random(1);
         int[] deleteCounts = new int[LIVE_DOCUMENT_COUNT];
         for (long version = 1; !stopped; version++) {
@@ -145,13 +183,13 @@ final class CheckedLoad implements AutoCloseable {
                 }
                 writes.add(write);
             }
-            saveWrites(target, writes);
+            saveWrites(region, writes);
             Thread.sleep(PAUSE_MILLIS);
         }
         return null;
     }
 
-    private void saveWrites(RestTarget target, List<Write> writes) throws IOException {
+    private void saveWrites(String region, List<Write> writes) throws IOException {
         long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
         List<Write> pendingWrites = writes;
         for (int attempt = 0; !pendingWrites.isEmpty(); attempt++) {
@@ -162,7 +200,7 @@ final class CheckedLoad implements AutoCloseable {
                     "", pendingWrites.stream().map(Write::toBulkLines).toList());
             RestRequest request =
                     RestRequest.createBulk("/" + index + "/_bulk", lines.getBytes(StandardCharsets.UTF_8));
-            RestResponse response = tryRequest(target, request);
+            RestResponse response = tryRequest(region, request);
             if (response == null) {
                 RestTarget.sleepBeforeRetry(attempt);
                 continue;
@@ -200,7 +238,7 @@ final class CheckedLoad implements AutoCloseable {
         Map<String, Long> previousVersions = Map.of();
         Set<String> deletedIds = new HashSet<>();
         for (; !stopped; Thread.sleep(5 * PAUSE_MILLIS)) {
-            RestResponse response = tryRequest(cluster.getTarget(region), RestRequest.create("GET", getSearchPath()));
+            RestResponse response = tryRequest(region, RestRequest.create("GET", getSearchPath()));
             if (response == null) {
                 continue;
             }
@@ -227,9 +265,13 @@ final class CheckedLoad implements AutoCloseable {
     }
 
     /** Returns null, and records the failure, if the gateway is unreachable or unavailable. */
-    private RestResponse tryRequest(RestTarget target, RestRequest request) throws IOException {
+    private RestResponse tryRequest(String region, RestRequest request) throws IOException {
         try {
-            RestResponse response = target.execute(request.withTimeout(ATTEMPT_TIMEOUT));
+            long startNanos = System.nanoTime();
+RestResponse response = sendRequest(region, request);
+if (System.nanoTime() - startNanos > MAX_RESPONSE_TIME.toNanos()) {
+failures.add(Instant.now() + " " + request.method() + " took longer than " + MAX_RESPONSE_TIME);
+}
             boolean read = request.method().equals("GET");
             if (read ? response.status() != 503 : !RestTarget.isRetryable(response.status())) {
                 return response;

@@ -68,13 +68,7 @@ class NodeFailureIT {
 
     @Test
     void survivesAPausedLeader() throws IOException {
-        String leader = cluster.findLeader();
-        processes.pauseNode(leader);
-        try {
-            load.awaitProgress();
-        } finally {
-            processes.resumeNode(leader);
-        }
+        load.awaitProgressDuringPause(cluster.findLeader());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -76,7 +77,11 @@ final class TestCluster implements AutoCloseable {
         return targetsByRegion.get(region);
     }
 
-    /** Sends a request that must succeed at the first attempt. */
+    RestTarget openTarget(URI gateway) {
+return client.openTarget(gateway);
+}
+
+/** Sends a request that must succeed at the first attempt. */
     JsonNode execute(String region, String method, String path, String body) throws IOException {
         return getTarget(region).execute(RestRequest.create(method, path, body)).requireJson();
     }
