@@ -34,7 +34,7 @@ public final class HomeChannel implements AutoCloseable {
     private final EventLoop.Timer repairTimer;
     private final Runnable onClose;
     private volatile boolean leader;
-    private volatile long retentionFloorSeqNo = Long.MAX_VALUE;
+
     private long headSeqNo;
     private long bytesSinceSync;
     private CompletableFuture<Void> previousSync = CompletableFuture.completedFuture(null);
@@ -45,7 +45,6 @@ public final class HomeChannel implements AutoCloseable {
         this.onClose = onClose;
         log = SegmentLog.open(context, disk, diskExecutor);
         headSeqNo = log.getHeadSeqNo();
-        context.loop().execute(() -> log.setRetentionFloor(() -> retentionFloorSeqNo));
         publisher = new Publisher(context, log, () -> Upstream.ofLogNode(leader));
         subscriber = new Subscriber(context);
         repair = new HoleRepair(log, subscriber);
@@ -113,11 +112,6 @@ public final class HomeChannel implements AutoCloseable {
     /** Relays prefer the leader for the live stream, because it commits first, and a follower for backfills. */
     public void setLeader(boolean leader) {
         this.leader = leader;
-    }
-
-    /** Keeps the records after {@code seqNo}, whatever the retention limits. */
-    public void setRetentionFloor(long seqNo) {
-        retentionFloorSeqNo = seqNo;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,6 +10,7 @@ import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,10 +78,10 @@ final class TestCluster implements AutoCloseable {
     }
 
     RestTarget openTarget(URI gateway) {
-return client.openTarget(gateway);
-}
+        return client.openTarget(gateway);
+    }
 
-/** Sends a request that must succeed at the first attempt. */
+    /** Sends a request that must succeed at the first attempt. */
     JsonNode execute(String region, String method, String path, String body) throws IOException {
         return getTarget(region).execute(RestRequest.create(method, path, body)).requireJson();
     }

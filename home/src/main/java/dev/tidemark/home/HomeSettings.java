@@ -38,7 +38,8 @@ public final class HomeSettings {
     public static final Setting<Integer> MAX_CONCURRENT_MOVES = Setting.ofInt("placement.max_concurrent_moves", 2, 1);
 
     /** A new index or rebuild that would place more replicas on one index node is refused. */
-    public static final Setting<Integer> MAX_REPLICAS_PER_NODE = Setting.ofInt("limits.max_replicas_per_node", 1_000, 1);
+    public static final Setting<Integer> MAX_REPLICAS_PER_NODE =
+            Setting.ofInt("limits.max_replicas_per_node", 1_000, 1);
 
     private HomeSettings() {}
 

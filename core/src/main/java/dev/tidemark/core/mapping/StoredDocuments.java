@@ -26,9 +26,6 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.MatchNoDocsQuery;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -100,14 +97,6 @@ public final class StoredDocuments {
     public static String decodeId(BytesRef idTerm) {
         return new String(
                 idTerm.bytes, idTerm.offset + Integer.BYTES, idTerm.length - Integer.BYTES, StandardCharsets.UTF_8);
-    }
-
-    public static Query createHashQuery(HashRange range) {
-        if (range.getWidth() == 0) {
-            return new MatchNoDocsQuery("empty hash range");
-        }
-        BytesRef end = range.end() == HashRange.HASH_COUNT ? null : encodeHash(range.end());
-        return new TermRangeQuery(ID_FIELD, encodeHash(range.start()), end, true, false);
     }
 
     /** Returns the live document {@code id} of {@code reader}, or null. */

@@ -9,7 +9,6 @@ import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord.Put;
-import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -30,7 +29,6 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 
@@ -183,13 +181,6 @@ class SchemaTest {
                     assertThat(StoredDocuments.findDocument(reader, 7, put.id()))
                             .usingRecursiveComparison()
                             .isEqualTo(put);
-                }
-                for (int shardNumber = 0; shardNumber < 3; shardNumber++) {
-                    HashRange range = HashRange.ofShard(shardNumber, 3);
-                    assertThat((long) new IndexSearcher(reader).count(StoredDocuments.createHashQuery(range)))
-                            .isEqualTo(livePuts.stream()
-                                    .filter(put -> range.contains(HashRange.hashId(put.id())))
-                                    .count());
                 }
             }
         }

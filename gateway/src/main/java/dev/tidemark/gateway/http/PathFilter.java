@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.http;
 
+import dev.tidemark.index.search.SourceFilter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,7 +45,7 @@ final class PathFilter extends TokenFilter {
             while (position < pattern.size() - 1 && pattern.get(position).equals("**")) {
                 remaining.add(pattern.subList(position++, pattern.size()));
             }
-            if (matchesWildcards(pattern.get(position), name)) {
+            if (SourceFilter.matchesWildcard(pattern.get(position), name)) {
                 remaining.add(pattern.subList(position + 1, pattern.size()));
             }
         }
@@ -70,18 +71,5 @@ final class PathFilter extends TokenFilter {
     @Override
     protected boolean _includeScalar() {
         return !inclusive;
-    }
-
-    private static boolean matchesWildcards(String pattern, String name) {
-        if (pattern.indexOf('*') < 0) {
-            return pattern.equals(name);
-        }
-        String[] parts = pattern.split("\\*", -1);
-        int position = name.startsWith(parts[0]) ? parts[0].length() : -1;
-        for (int i = 1; i < parts.length - 1 && position >= 0; i++) {
-            int start = name.indexOf(parts[i], position);
-            position = start < 0 ? -1 : start + parts[i].length();
-        }
-        return position >= 0 && name.substring(position).endsWith(parts[parts.length - 1]);
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.search;
 
-import java.util.concurrent.Executor;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.DocumentRecord.Put;
@@ -19,6 +18,7 @@ import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -45,8 +45,8 @@ public final class ReadOperations {
             String indexName, BiFunction<ReadTask, ReadSession, CompletableFuture<ResponseWriter>> attempt) {}
 
     public ReadOperations(RoleContext context, RegionReader regionReader, Executor workers) {
-this.context = context;
-this.workers = workers;
+        this.context = context;
+        this.workers = workers;
         this.regionReader = regionReader;
         this.limits = SearchLimits.readLimits(context.settings());
         repeatCounter = context.metrics().counter("tidemark.search.repeated");
@@ -54,12 +54,18 @@ this.workers = workers;
 
     public CompletableFuture<ReadResponse> search(
             @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
-        return executeRead(demand, selectExecutor(body), () -> createSearchRead(ReadRequests.parseSearch(indexName, parameters, body)));
+        return executeRead(
+                demand,
+                selectExecutor(body),
+                () -> createSearchRead(ReadRequests.parseSearch(indexName, parameters, body)));
     }
 
     public CompletableFuture<ReadResponse> count(
             @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
-        return executeRead(demand, selectExecutor(body), () -> createSearchRead(ReadRequests.parseCount(indexName, parameters, body)));
+        return executeRead(
+                demand,
+                selectExecutor(body),
+                () -> createSearchRead(ReadRequests.parseCount(indexName, parameters, body)));
     }
 
     public CompletableFuture<ReadResponse> multiSearch(
@@ -152,7 +158,8 @@ this.workers = workers;
     }
 
     /** {@code executor} starts each attempt and renders the response, which for a lookup includes its source filter. */
-    private CompletableFuture<ReadResponse> executeRead(FreshnessDemand demand, Executor executor, Supplier<Read> parser) {
+    private CompletableFuture<ReadResponse> executeRead(
+            FreshnessDemand demand, Executor executor, Supplier<Read> parser) {
         ReadTask task = new ReadTask(context.loop(), repeatCounter);
         Read read;
         try {
@@ -164,12 +171,15 @@ this.workers = workers;
                 demand,
                 session -> CompletableFuture.completedFuture(session)
                         .thenComposeAsync(_ -> read.attempt().apply(task, session), executor));
-        CompletableFuture<ReadResponse> response = result.thenApplyAsync(outcome -> switch (outcome) {
-            case ReadResult.Success<ResponseWriter> success -> success.value().writeResponse(success.point());
-            case ReadResult.Failure<ResponseWriter> failure ->
-                ResponseWriter.createErrorWriter(read.indexName(), failure.error())
-                        .writeResponse(failure.point());
-}, executor);
+        CompletableFuture<ReadResponse> response = result.thenApplyAsync(
+                outcome -> switch (outcome) {
+                    case ReadResult.Success<ResponseWriter> success ->
+                        success.value().writeResponse(success.point());
+                    case ReadResult.Failure<ResponseWriter> failure ->
+                        ResponseWriter.createErrorWriter(read.indexName(), failure.error())
+                                .writeResponse(failure.point());
+                },
+                executor);
         response.whenComplete((_, _) -> {
             if (response.isCancelled() && result.cancel(false)) {
                 cancelTask(task);

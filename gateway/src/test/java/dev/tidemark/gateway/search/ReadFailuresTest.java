@@ -67,15 +67,17 @@ class ReadFailuresTest {
         assertThat(response.at("/_replication/watermark").asLong()).isEqualTo(SearchFixture.WATERMARK);
     }
 
-@Test
-void runsLargeSearchesAndSourceFiltersOnTheWorkers() {
-    fixture.executeSearch("{}");
-    assertThat(fixture.workerTaskCount).hasValue(0);
-    fixture.executeSearch("{'query': {'terms': {'n': [" + "1,".repeat(5_000) + "2]}}}");
-    assertThat(fixture.workerTaskCount).hasValue(2);
-    fixture.operations.getDocument("items", "1", Map.of("_source", "t*"), FreshnessDemand.NONE).join();
-    assertThat(fixture.workerTaskCount).hasValue(4);
-}
+    @Test
+    void runsLargeSearchesAndSourceFiltersOnTheWorkers() {
+        fixture.executeSearch("{}");
+        assertThat(fixture.workerTaskCount).hasValue(0);
+        fixture.executeSearch("{'query': {'terms': {'n': [" + "1,".repeat(5_000) + "2]}}}");
+        assertThat(fixture.workerTaskCount).hasValue(2);
+        fixture.operations
+                .getDocument("items", "1", Map.of("_source", "t*"), FreshnessDemand.NONE)
+                .join();
+        assertThat(fixture.workerTaskCount).hasValue(4);
+    }
 
     @Test
     void namesTheLimitOrFeatureThatARequestViolates() {

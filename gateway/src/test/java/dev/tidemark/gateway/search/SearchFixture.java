@@ -70,7 +70,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     final ReadOperations operations;
     final AtomicInteger openViewCount = new AtomicInteger();
-final AtomicInteger workerTaskCount = new AtomicInteger();
+    final AtomicInteger workerTaskCount = new AtomicInteger();
     final AtomicInteger exhaustiveRequestCount = new AtomicInteger();
     final List<ShardId> failedShards = new CopyOnWriteArrayList<>();
     final List<ShardId> verifiedShards = new CopyOnWriteArrayList<>();
@@ -122,9 +122,9 @@ final AtomicInteger workerTaskCount = new AtomicInteger();
                 simulated.metrics());
         service = ShardSearchService.start(context, this);
         operations = new ReadOperations(context, this, task -> {
-workerTaskCount.incrementAndGet();
-task.run();
-});
+            workerTaskCount.incrementAndGet();
+            task.run();
+        });
     }
 
     /** Parses JSON that is written with single quotes. */

@@ -1,7 +1,5 @@
 package dev.tidemark.home.leader;
 
-import java.util.List;
-import java.util.HashMap;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
@@ -15,6 +13,8 @@ import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.RebuildOptions;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

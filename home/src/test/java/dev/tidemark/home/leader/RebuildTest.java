@@ -1,6 +1,5 @@
 package dev.tidemark.home.leader;
 
-import dev.tidemark.home.api.CreateIndexRequest;
 import static dev.tidemark.home.leader.SimulatedHome.encodeJson;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
@@ -19,6 +18,7 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.api.AbortRebuildRequest;
 import dev.tidemark.home.api.AllowCutoverRequest;
 import dev.tidemark.home.api.BeginRebuildRequest;
+import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.GetCatalogRequest;
 import dev.tidemark.home.api.GetRebuildRequest;
 import dev.tidemark.home.api.GetReplicationRequest;
@@ -43,15 +43,15 @@ class RebuildTest {
         home.createIndex(INDEX_NAME, "{'settings':{'number_of_shards':1,'number_of_replicas':1}}");
     }
 
-@Test
-void refusesAGenerationThatExceedsTheReplicaLimitOfANode() {
-    home.createIndex("large", "{'settings':{'number_of_shards':900,'number_of_replicas':2}}");
-    byte[] body = SimulatedHome.encodeJson("{'settings':{'number_of_shards':200}}");
+    @Test
+    void refusesAGenerationThatExceedsTheReplicaLimitOfANode() {
+        home.createIndex("large", "{'settings':{'number_of_shards':900,'number_of_replicas':2}}");
+        byte[] body = SimulatedHome.encodeJson("{'settings':{'number_of_shards':200}}");
 
-    assertFailure(new CreateIndexRequest("other", body), 400);
-    assertFailure(new BeginRebuildRequest(INDEX_NAME, body), 400);
-    beginRebuild("{'settings':{'number_of_shards':100}}");
-}
+        assertFailure(new CreateIndexRequest("other", body), 400);
+        assertFailure(new BeginRebuildRequest(INDEX_NAME, body), 400);
+        beginRebuild("{'settings':{'number_of_shards':100}}");
+    }
 
     @Test
     void switchesEachRegionWhenAllOfItsReplicasAreCurrent() {
