@@ -108,6 +108,11 @@ final class LogStorage {
                     .replaceFile("raft-meta", "term=0\nvotedFor=\n".getBytes(StandardCharsets.UTF_8));
         }
         LogSegmentFile.alignSegments(listSegments(group), durablePosition);
+        // A killed process leaves entries that are readable but not durable. Ratis counts every entry that it reads as
+        // synced, and closes the segment at the next term without a sync (I1).
+        for (LogSegmentFile segment : listSegments(group)) {
+            IOUtils.fsync(segment.path(), false);
+        }
 
         Path ratisConfigurationFile = segmentDirectory.resolve("raft-meta.conf");
         Optional<LogEntryProto> configuration = readConfiguration();

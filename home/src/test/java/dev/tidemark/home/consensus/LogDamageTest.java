@@ -1,5 +1,8 @@
 package dev.tidemark.home.consensus;
 
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import java.util.List;
 import static dev.tidemark.home.consensus.LogCluster.assertRemainsTrue;
 import static dev.tidemark.home.consensus.LogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +20,31 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Corrupt, torn and unwritable files. */
 @Execution(ExecutionMode.CONCURRENT)
 class LogDamageTest {
+/** A killed process leaves entries that are readable but not durable, and the next one acknowledges them. */
+@Test
+void syncsEverySegmentBeforeTheServerStarts(@TempDir Path directory) throws IOException {
+    try (LogCluster cluster = new LogCluster(directory, 3); Recording recording = new Recording()) {
+        cluster.startAll();
+        cluster.writeValues(10, 600);
+        cluster.assertConverged();
+        String follower = cluster.listFollowers().getFirst();
+        cluster.killAll();
+        List<String> segments = cluster.listLogFiles(follower, "log_.*").stream().map(Path::toString).toList();
+
+        recording.enable("jdk.FileForce").withoutThreshold();
+        recording.start();
+        cluster.startNode(follower);
+        await().ignoreExceptions().until(() -> cluster.getStatus(follower).lastPosition().index() > 0);
+        recording.dump(directory.resolve("syncs.jfr"));
+
+        assertThat(segments).isNotEmpty();
+        assertThat(RecordingFile.readAllEvents(directory.resolve("syncs.jfr")))
+                .filteredOn(event -> event.hasField("path"))
+                .map(event -> event.getString("path"))
+                .containsAll(segments);
+    }
+}
+
     @Test
     void namesEachKindOfCorruptFileAndRejoinsAsEmpty(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
