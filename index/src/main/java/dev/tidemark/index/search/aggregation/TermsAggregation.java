@@ -82,12 +82,31 @@ final class TermsAggregation extends BucketAggregation {
                     + "] needs a keyword field and at most " + MAX_REGEX_LENGTH + " characters");
         }
         try {
-            CharacterRunAutomaton automaton = new CharacterRunAutomaton(
-                    Operations.determinize(new RegExp(regex).toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+            RegExp expression = new RegExp(regex);
+            measureExpandedLength(expression);
+            CharacterRunAutomaton automaton = new CharacterRunAutomaton(Operations.determinize(expression.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
             return term -> automaton.run((String) term);
         } catch (TooComplexToDeterminizeException e) {
             throw new IllegalArgumentException("the regular expression in [" + key + "] is too complex", e);
         }
+    }
+
+    /** Lucene expands every repetition before its work limit applies, so a short expression can exhaust the heap. */
+    private static long measureExpandedLength(RegExp expression) {
+        long first = expression.exp1 == null ? 1 : measureExpandedLength(expression.exp1);
+        long second = expression.exp2 == null ? 0 : measureExpandedLength(expression.exp2);
+        long length = switch (expression.kind) {
+            case REGEXP_STRING -> Math.max(1, expression.s.length());
+            case REGEXP_INTERVAL -> 2L * Integer.toString(expression.max).length() + expression.digits;
+            case REGEXP_INTERSECTION -> first * second;
+            case REGEXP_REPEAT_MIN -> first * (expression.min + 1L);
+            case REGEXP_REPEAT_MINMAX -> first * Math.max(1, expression.max);
+            default -> first + second;
+        };
+        if (length > MAX_REGEX_LENGTH) {
+            throw new IllegalArgumentException("a regular expression must have at most " + MAX_REGEX_LENGTH + " characters with its repetitions expanded");
+        }
+        return length;
     }
 
     @Override

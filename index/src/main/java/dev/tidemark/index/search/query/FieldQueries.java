@@ -40,7 +40,11 @@ import org.jspecify.annotations.Nullable;
 final class FieldQueries {
     static final Query NO_MATCH = new MatchNoDocsQuery("no value can match");
 
+    /** Lucene compiles prefixes and term ranges to automata, which take up to 1 KiB of heap per byte. */
+    private static final int MAX_AUTOMATON_TERM_BYTES = 32 << 10;
+
     private final long nowMillis;
+    private long automatonTermBytes;
 
     /** One end of a range; {@code value} is null if it is open. */
     record Bound(@Nullable String value, boolean inclusive) {}
@@ -106,7 +110,7 @@ final class FieldQueries {
         if (!(field instanceof TextMapping || field instanceof KeywordMapping)) {
             throw createTypeError(field, "prefix");
         }
-        return new PrefixQuery(new Term(field.getName(), convertToTerm(field, prefix)), selectRewriteMethod(field));
+        return new PrefixQuery(new Term(field.getName(), convertToAutomatonTerm(field, prefix)), selectRewriteMethod(field));
     }
 
     /** Reads the parameters of a {@code range} query; {@code field} is null if it is unmapped. */
@@ -141,8 +145,8 @@ final class FieldQueries {
             default ->
                 new TermRangeQuery(
                         field.getName(),
-                        lower.value() == null ? null : convertToTerm(field, lower.value()),
-                        upper.value() == null ? null : convertToTerm(field, upper.value()),
+                        lower.value() == null ? null : convertToAutomatonTerm(field, lower.value()),
+                        upper.value() == null ? null : convertToAutomatonTerm(field, upper.value()),
                         lower.inclusive(),
                         upper.inclusive(),
                         selectRewriteMethod(field));
@@ -228,6 +232,15 @@ final class FieldQueries {
 
     private static MultiTermQuery.RewriteMethod selectRewriteMethod(FieldMapping field) {
         return field.isIndexed() ? MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE : MultiTermQuery.DOC_VALUES_REWRITE;
+    }
+
+    private BytesRef convertToAutomatonTerm(FieldMapping field, String value) {
+        BytesRef term = convertToTerm(field, value);
+        automatonTermBytes += term.length;
+        if (automatonTermBytes > MAX_AUTOMATON_TERM_BYTES) {
+            throw new IllegalArgumentException("the [prefix] values and [range] bounds on text and keyword fields have more than " + MAX_AUTOMATON_TERM_BYTES + " bytes in total");
+        }
+        return term;
     }
 
     private static BytesRef convertToTerm(FieldMapping field, String value) {
