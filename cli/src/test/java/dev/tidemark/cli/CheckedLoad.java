@@ -1,21 +1,19 @@
 package dev.tidemark.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Comparator;
-import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.rig.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.rig.client.RequestFailedException;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestResponse;
 import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.local.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +28,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -71,7 +71,7 @@ final class CheckedLoad implements AutoCloseable {
     private final List<Future<?>> tasks = new ArrayList<>();
     private final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
     private volatile boolean stopped;
-private volatile @Nullable Pause pause;
+    private volatile @Nullable Pause pause;
 
     /** Creates {@code index} with three shards, and starts to write through the gateways of {@code writeRegion}. */
     CheckedLoad(TestCluster cluster, String index, String writeRegion) throws IOException {
@@ -157,15 +157,16 @@ private volatile @Nullable Pause pause;
     }
 
     /** Sends {@code request} to the region's next gateway, paused or not. */
-private RestResponse sendRequest(String region, RestRequest request) throws IOException {
-Pause current = pause;
-if (current == null || !current.region().equals(region)) {
-return cluster.getTarget(region).execute(request);
-}
-List<RestTarget> gateways = current.gateways();
-int position = current.requestCount().getAndIncrement() % gateways.size();
-return gateways.get(position).execute(position == gateways.size() - 1 ? request.withTimeout(MAX_RESPONSE_TIME) : request);
-}
+    private RestResponse sendRequest(String region, RestRequest request) throws IOException {
+        Pause current = pause;
+        if (current == null || !current.region().equals(region)) {
+            return cluster.getTarget(region).execute(request);
+        }
+        List<RestTarget> gateways = current.gateways();
+        int position = current.requestCount().getAndIncrement() % gateways.size();
+        return gateways.get(position)
+                .execute(position == gateways.size() - 1 ? request.withTimeout(MAX_RESPONSE_TIME) : request);
+    }
 
     private Void runWriter(String region) throws IOException, InterruptedException {
         Random random = new Random(1);
@@ -268,10 +269,10 @@ return gateways.get(position).execute(position == gateways.size() - 1 ? request.
     private RestResponse tryRequest(String region, RestRequest request) throws IOException {
         try {
             long startNanos = System.nanoTime();
-RestResponse response = sendRequest(region, request);
-if (System.nanoTime() - startNanos > MAX_RESPONSE_TIME.toNanos()) {
-failures.add(Instant.now() + " " + request.method() + " took longer than " + MAX_RESPONSE_TIME);
-}
+            RestResponse response = sendRequest(region, request);
+            if (System.nanoTime() - startNanos > MAX_RESPONSE_TIME.toNanos()) {
+                failures.add(Instant.now() + " " + request.method() + " took longer than " + MAX_RESPONSE_TIME);
+            }
             boolean read = request.method().equals("GET");
             if (read ? response.status() != 503 : !RestTarget.isRetryable(response.status())) {
                 return response;

@@ -95,20 +95,23 @@ class ReadFailuresTest {
     }
 
     @Test
-void refusesAutomataThatWouldExhaustTheHeap() {
-    String terms = "{'aggs': {'a': {'terms': {'field': 'k', 'include': '%s'}}}}";
-    for (String regex : List.of("((a{1000}){1000}){1000}", "(a?){5000}", "a{2147483647,}", ".{99}&.{0,99}")) {
-        assertError(terms.formatted(regex), 400, "repetitions expanded");
+    void refusesAutomataThatWouldExhaustTheHeap() {
+        String terms = "{'aggs': {'a': {'terms': {'field': 'k', 'include': '%s'}}}}";
+        for (String regex : List.of("((a{1000}){1000}){1000}", "(a?){5000}", "a{2147483647,}", ".{99}&.{0,99}")) {
+            assertError(terms.formatted(regex), 400, "repetitions expanded");
+        }
+        assertThat(fixture.executeSearch(terms.formatted("([a-z]{1,50}|<1-999>)+@"))
+                        .at("/aggregations/a/buckets/0/key")
+                        .asString())
+                .isEqualTo("a");
+
+        String prefix = "{'prefix': {'k': '" + "x".repeat(20_000) + "'}}";
+        assertError("{'query': {'bool': {'should': [" + prefix + "," + prefix + "]}}}", 400, "bytes in total");
+        assertError("{'query': {'range': {'k': {'gte': '" + "x".repeat(40_000) + "'}}}}", 400, "bytes in total");
     }
-    assertThat(fixture.executeSearch(terms.formatted("([a-z]{1,50}|<1-999>)+@")).at("/aggregations/a/buckets/0/key").asString()).isEqualTo("a");
 
-    String prefix = "{'prefix': {'k': '" + "x".repeat(20_000) + "'}}";
-    assertError("{'query': {'bool': {'should': [" + prefix + "," + prefix + "]}}}", 400, "bytes in total");
-    assertError("{'query': {'range': {'k': {'gte': '" + "x".repeat(40_000) + "'}}}}", 400, "bytes in total");
-}
-
-@Test
-void reportsTheReadPointAndTheSourceVerbatim() {
+    @Test
+    void reportsTheReadPointAndTheSourceVerbatim() {
         ReadResponse found = fixture.operations
                 .getDocument("items", "1", Map.of("_source", "exact"), FreshnessDemand.NONE)
                 .join();

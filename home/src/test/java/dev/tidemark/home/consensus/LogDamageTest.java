@@ -1,8 +1,5 @@
 package dev.tidemark.home.consensus;
 
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordingFile;
-import java.util.List;
 import static dev.tidemark.home.consensus.LogCluster.assertRemainsTrue;
 import static dev.tidemark.home.consensus.LogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -20,30 +20,34 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Corrupt, torn and unwritable files. */
 @Execution(ExecutionMode.CONCURRENT)
 class LogDamageTest {
-/** A killed process leaves entries that are readable but not durable, and the next one acknowledges them. */
-@Test
-void syncsEverySegmentBeforeTheServerStarts(@TempDir Path directory) throws IOException {
-    try (LogCluster cluster = new LogCluster(directory, 3); Recording recording = new Recording()) {
-        cluster.startAll();
-        cluster.writeValues(10, 600);
-        cluster.assertConverged();
-        String follower = cluster.listFollowers().getFirst();
-        cluster.killAll();
-        List<String> segments = cluster.listLogFiles(follower, "log_.*").stream().map(Path::toString).toList();
+    /** A killed process leaves entries that are readable but not durable, and the next one acknowledges them. */
+    @Test
+    void syncsEverySegmentBeforeTheServerStarts(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3);
+                Recording recording = new Recording()) {
+            cluster.startAll();
+            cluster.writeValues(10, 600);
+            cluster.assertConverged();
+            String follower = cluster.listFollowers().getFirst();
+            cluster.killAll();
+            List<String> segments = cluster.listLogFiles(follower, "log_.*").stream()
+                    .map(Path::toString)
+                    .toList();
 
-        recording.enable("jdk.FileForce").withoutThreshold();
-        recording.start();
-        cluster.startNode(follower);
-        await().ignoreExceptions().until(() -> cluster.getStatus(follower).lastPosition().index() > 0);
-        recording.dump(directory.resolve("syncs.jfr"));
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            cluster.startNode(follower);
+            await().ignoreExceptions()
+                    .until(() -> cluster.getStatus(follower).lastPosition().index() > 0);
+            recording.dump(directory.resolve("syncs.jfr"));
 
-        assertThat(segments).isNotEmpty();
-        assertThat(RecordingFile.readAllEvents(directory.resolve("syncs.jfr")))
-                .filteredOn(event -> event.hasField("path"))
-                .map(event -> event.getString("path"))
-                .containsAll(segments);
+            assertThat(segments).isNotEmpty();
+            assertThat(RecordingFile.readAllEvents(directory.resolve("syncs.jfr")))
+                    .filteredOn(event -> event.hasField("path"))
+                    .map(event -> event.getString("path"))
+                    .containsAll(segments);
+        }
     }
-}
 
     @Test
     void namesEachKindOfCorruptFileAndRejoinsAsEmpty(@TempDir Path directory) throws IOException {

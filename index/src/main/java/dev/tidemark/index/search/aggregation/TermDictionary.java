@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class TermDictionary {
     private static final int MAX_CACHED_DICTIONARY_SIZE = 1 << 16;
     private static final int MAX_CACHED_TERM_LENGTH = 64;
-    
-/** A cached term takes up to about 128 bytes. */
-private static final long MAX_CACHED_TERM_COUNT = Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 16 / 128);
+
+    /** A cached term takes up to about 128 bytes. */
+    private static final long MAX_CACHED_TERM_COUNT =
+            Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 16 / 128);
 
     /** Entries of merged segments are no longer read, so they are the first to be evicted. */
     private static final Cache<CacheKey, @Nullable String[]> CACHE = Caffeine.newBuilder()

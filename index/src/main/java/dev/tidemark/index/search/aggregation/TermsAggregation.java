@@ -84,7 +84,8 @@ final class TermsAggregation extends BucketAggregation {
         try {
             RegExp expression = new RegExp(regex);
             measureExpandedLength(expression);
-            CharacterRunAutomaton automaton = new CharacterRunAutomaton(Operations.determinize(expression.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+            CharacterRunAutomaton automaton = new CharacterRunAutomaton(
+                    Operations.determinize(expression.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
             return term -> automaton.run((String) term);
         } catch (TooComplexToDeterminizeException e) {
             throw new IllegalArgumentException("the regular expression in [" + key + "] is too complex", e);
@@ -104,7 +105,8 @@ final class TermsAggregation extends BucketAggregation {
             default -> first + second;
         };
         if (length > MAX_REGEX_LENGTH) {
-            throw new IllegalArgumentException("a regular expression must have at most " + MAX_REGEX_LENGTH + " characters with its repetitions expanded");
+            throw new IllegalArgumentException("a regular expression must have at most " + MAX_REGEX_LENGTH
+                    + " characters with its repetitions expanded");
         }
         return length;
     }

@@ -110,7 +110,8 @@ final class FieldQueries {
         if (!(field instanceof TextMapping || field instanceof KeywordMapping)) {
             throw createTypeError(field, "prefix");
         }
-        return new PrefixQuery(new Term(field.getName(), convertToAutomatonTerm(field, prefix)), selectRewriteMethod(field));
+        return new PrefixQuery(
+                new Term(field.getName(), convertToAutomatonTerm(field, prefix)), selectRewriteMethod(field));
     }
 
     /** Reads the parameters of a {@code range} query; {@code field} is null if it is unmapped. */
@@ -238,7 +239,9 @@ final class FieldQueries {
         BytesRef term = convertToTerm(field, value);
         automatonTermBytes += term.length;
         if (automatonTermBytes > MAX_AUTOMATON_TERM_BYTES) {
-            throw new IllegalArgumentException("the [prefix] values and [range] bounds on text and keyword fields have more than " + MAX_AUTOMATON_TERM_BYTES + " bytes in total");
+            throw new IllegalArgumentException(
+                    "the [prefix] values and [range] bounds on text and keyword fields have more than "
+                            + MAX_AUTOMATON_TERM_BYTES + " bytes in total");
         }
         return term;
     }

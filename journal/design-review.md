@@ -1,0 +1,73 @@
+# An independent review of the design
+
+A reader who had written none of the code followed a write, a search, a restart and a rebuild through `core`,
+`transport`, `channel`, `home`, `index` and `gateway`. Not read: most of `rig` and `cli`, the gateway's administration and
+verification routes, sort and date parsing, and what was added during the review (TLS, membership, backup, monitoring).
+
+Library assumptions were checked against the sources of Ratis 3.3.0 and Lucene 10.3.1 (those of 10.6 were not available;
+the automata were tried on the 10.6 jar), and against excerpts of several RocksDB versions. The use of Netty was read,
+but not compared with Netty's source.
+
+## Fixed
+
+The tests of 1 to 3 and 5 to 7 failed before their fixes, and 4 was reproduced on Lucene alone. The consequences for a
+cluster come from reading; none was reproduced on real processes.
+
+| | finding | consequence | fix and test |
+| --- | --- | --- | --- |
+| 1 | Ratis counts every entry that it finds at start as synced, and closes the segment at the next term without a sync (`SegmentedRaftLogWorker.start`, `BufferedWriteChannel.forced`). | A kill between write and sync, a restart, and a power loss before write-back tear a closed segment with committed entries, possibly on a majority (I1). | `LogStorage` syncs every segment first. `LogDamageTest` observes the syncs through JFR. |
+| 2 | The CBOR encoder throws on an unpaired surrogate, and an error reason cuts a bad value at 200 characters, also inside an emoji. | Every write of that request gets 503 although the others are saved. In a rebuild the reason is part of the replica's report, so the index node halts. | Lenient encoding; a layout with one is refused. `SchemaTest`, `LayoutsTest`. |
+| 3 | `CatalogCache` kept its oldest entry and evicted the second oldest, which is the catalog of a stalled point. | After seven newer catalogs an index node gets no further view, and refetches in an endless loop. | Least recently used. `CatalogCacheTest`. |
+| 4 | Lucene 10 does not limit the size of an automaton. `((a{1000}){1000}){1000}`, a 3 MB prefix and a 3 MB range bound each exhausted a 1 GB heap. | One search ends a gateway, or each index node that it fails over to. | Limits on the expanded expression and on the terms. `ReadFailuresTest`. |
+| 5 | A relay bounded a replay read by its compressed size, and decoded all of it. | 512 KB of repetitive documents decode to gigabytes, at every restart of a replica. | About 4 MB decoded per read. `SegmentLogTest`. |
+| 6 | The gateway charged 8 or 16 bytes per byte of JSON. A tree of nested objects measured 40. | One body within the limits exhausts the heap. | An estimate from the structural characters. `HttpServerTest`. |
+| 7 | The response of a read counted against the budget, but was never refused. | A burst of large reads whose client does not collect them exhausts the heap. | 429. `HttpServerTest`. |
+| 8 | An append request could name a previous entry that its entries do not follow; see below. | The follower restarts its Raft server. | The leader drops it. `FollowerAppenderTest` covers the check, not the race. |
+| 9 | Searches were serialized on the transport's control thread, and a lookup's source filter ran on a data thread. | One large read delays heartbeats and the live stream. | Large bodies and filters run on the workers. `ReadFailuresTest`. |
+| 10 | Nothing limited the number of replicas but the catalog's 4 MB. | A catalog that exhausts a node does so after every restart. | `limits.max_replicas_per_node`. `RebuildTest`. |
+| 11 | The cache of aggregation terms held two million strings whatever the heap. | Up to a quarter of a 1 GB heap. | A sixteenth of the heap. No test. |
+
+A second wildcard matcher and two unused methods were removed.
+
+## "Unexpected Index: previous is (t:1, i:20) but entries[0].getIndex() == 6"
+
+`LogAppenderBase.newAppendEntriesRequest` reads the follower's next index twice, for the previous entry and for the first
+one, under a lock that Ratis also takes to lower it. `FollowerAppender` lowers it through `setSnapshotIndex`, outside that
+lock, whenever an inconsistency reply is at or below the match index. Heartbeats have their own stream, so such a reply can
+simply be late. Here it moved the index from 21 to 6 between the reads. The same call disabled Ratis's assertion, which is
+skipped when the next index is the snapshot index plus one. This is derived from the source; the race was not reproduced.
+
+It cannot corrupt a log. The follower refuses the request before it changes anything, unless the first entry directly
+follows its own snapshot. Then the entries continue a committed prefix, which is the leader's too.
+
+## The checked load's timeout
+
+The per-attempt timeout had been cut from 30 s to 4 s for all requests, because a paused gateway used up the test's
+deadline. That was less strict: a running gateway could hang requests at a cost of 4 s each, a response that a failover
+delayed was never checked, and a write that was abandoned and then conflicted had no position, which exempts it from the
+check against watermarks. Now only requests to the gateway that the test has paused get 4 s. They are still sent, so
+that gateway still executes old writes when it resumes. The tests that allow no failed request had come to rely on the
+4 s, so a later response counts as a failure for them, and is checked as well.
+
+## Assumptions that hold
+
+- A near-real-time reader keeps its files through `incRefDeleter`; `SegmentInfos.commit` syncs its file and the
+  directory; Lucene opens outputs with `CREATE_NEW`, so it never writes through a hard link.
+- RocksDB's persisted tier skips the memtables after a write without the log, and an atomic flush calls `onFlushBegin`.
+- No pool is shut down with interrupts while it uses a `FileChannel`, and the store's lock excludes native calls while
+  it closes.
+
+## Left
+
+- Search memory on an index node is bounded per search (50 MB fetched, 500,000 buckets), not per node. On a gateway,
+  responses of index nodes count only once they are merged, and merging runs on the transport's threads.
+- The limit on regular expressions is per aggregation, and a search may have 1,024 of those.
+- Ratis does not sync the directory after it creates or renames a segment. That relies on the file system making the
+  entry durable with the file, as ext4 and XFS do.
+- The history gains an epoch per election and is never shortened; every status of a source carries it.
+- Each segment maps about a dozen files, so hundreds of replicas on a node may need a higher `vm.max_map_count`. The
+  default replica limit was not tried at its value, and only a new index or a rebuild is held to it.
+- Written more than once: the CRC-32C of a byte range (five times), the error envelope (two), parsing a body into an
+  object (three). `commitBarrier` and `isPossiblyCommitted` are used only by tests. The 40 largest matches of a search for
+  duplicates were nearly all option declarations, constructors and test set-up.
+- `LeaderTerm`, `Segment` and `Frame` each name two unrelated classes.
