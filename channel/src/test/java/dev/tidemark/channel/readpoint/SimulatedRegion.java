@@ -4,6 +4,7 @@ import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.channel.uplink.RelayAdmission;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
@@ -15,6 +16,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
@@ -29,13 +31,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** One region with the real read-point classes, fed by a scripted home and scripted replicas of one shard. */
 final class SimulatedRegion {
     static final String REGION = "eu";
     static final List<String> RELAYS = List.of("relay-1", "relay-2", "relay-3");
+    static final List<String> LEAF_RELAYS = List.of("relay-4", "relay-5");
     static final List<String> INDEX_NODES = List.of("index-1", "index-2");
     static final List<String> GATEWAYS = List.of("gateway-1", "gateway-2");
     static final ShardId SHARD = new ShardId(1, 1, 0);
@@ -48,6 +53,11 @@ final class SimulatedRegion {
     final List<Long> commitNanoTimes = new ArrayList<>(List.of(0L, 0L));
 
     final Set<String> stalledIndexNodes = new HashSet<>();
+    final Set<String> stalledRelays = new HashSet<>();
+
+    /** The catalogs after the first, which differ only in the voting set. */
+    private final List<Catalog> laterCatalogs = new ArrayList<>();
+
     boolean writing = true;
     boolean connected = true;
     History homeHistory = new History(List.of(new History.Epoch(7, 1)));
@@ -58,6 +68,7 @@ final class SimulatedRegion {
         RELAYS.forEach(name -> nodes.add(createNode(name, Role.RELAY)));
         INDEX_NODES.forEach(name -> nodes.add(createNode(name, Role.INDEX)));
         GATEWAYS.forEach(name -> nodes.add(createNode(name, Role.GATEWAY)));
+        LEAF_RELAYS.forEach(name -> nodes.add(createNode(name, Role.RELAY)));
         Topology topology = new Topology("us", nodes);
         catalog = new Catalog(1, homeHistory, topology, List.of(createIndex(1, 1)), Settings.DEFAULTS);
         simulation = new Simulation(seed);
@@ -93,8 +104,37 @@ final class SimulatedRegion {
         return createTick(commitNanoTimes.size() - 1);
     }
 
+    Catalog getLatestCatalog() {
+        return laterCatalogs.isEmpty() ? catalog : laterCatalogs.getLast();
+    }
+
+    VotingSet getVotingSet() {
+        return getLatestCatalog().topology().getVotingSet(REGION);
+    }
+
+    void replaceRelay(String oldRelay, String newRelay) {
+        commitVotingSet(version -> getVotingSet().replaceRelay(oldRelay, newRelay, version));
+    }
+
+    private void commitVotingSet(LongFunction<VotingSet> factory) {
+        commitNanoTimes.add(simulation.getNanoTime());
+        long seqNo = getCommittedTick().seqNo() - 1;
+        Topology topology =
+                new Topology("us", catalog.topology().nodes(), Map.of(), Map.of(REGION, factory.apply(seqNo)));
+        laterCatalogs.add(new Catalog(seqNo, catalog.history(), topology, catalog.indexes(), Settings.DEFAULTS));
+    }
+
+    private Stream<Catalog> streamReceivedCatalogs() {
+        return laterCatalogs.stream()
+                .filter(later -> later.seqNo() < createTick(receivedTickNumber).seqNo());
+    }
+
     void startRelay(String name, SimulatedDisk disk) {
-        RoleContext context = network.startRole(name, Role.RELAY, Settings.DEFAULTS);
+        startRelay(name, disk, Settings.DEFAULTS);
+    }
+
+    void startRelay(String name, SimulatedDisk disk, Settings settings) {
+        RoleContext context = network.startRole(name, Role.RELAY, settings);
         ReadPointService service = ReadPointService.start(
                 context,
                 disk,
@@ -103,10 +143,15 @@ final class SimulatedRegion {
                 createHomeClient(context),
                 () -> new LinkStatus(null, null, List.of(), 0, 0, 0, 0, false));
         service.onCatalog(catalog);
-        context.loop()
-                .schedulePeriodically(
-                        Duration.ofMillis(context.random().nextInt(5, 40)),
-                        () -> service.onSyncedTick(createTick(receivedTickNumber)));
+        context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 40)), () -> {
+            if (!stalledRelays.contains(name)) {
+                streamReceivedCatalogs().forEach(later -> {
+                    context.membership().observeCatalog(later);
+                    service.onCatalog(later);
+                });
+                service.onSyncedTick(createTick(receivedTickNumber));
+            }
+        });
     }
 
     ExchangeClient startGateway(String name) {
@@ -117,6 +162,7 @@ final class SimulatedRegion {
         RoleContext context = network.startRole(name, Role.INDEX, Settings.DEFAULTS);
         RegionLink link = RelayRegionLink.start(context, _ -> {});
         context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 60)), () -> {
+            streamReceivedCatalogs().forEach(context.membership()::observeCatalog);
             if (!stalledIndexNodes.contains(name)) {
                 List<Tick> ticks = LongStream.rangeClosed(Math.max(1, receivedTickNumber - 3), receivedTickNumber)
                         .mapToObj(SimulatedRegion::createTick)
@@ -141,7 +187,12 @@ final class SimulatedRegion {
             public <R> CompletableFuture<R> callLeader(
                     Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
                 CompletableFuture<R> response = new CompletableFuture<>();
-                if (connected && request instanceof CommitProbe) {
+                if (connected
+                        && request instanceof RelayAdmission admission
+                        && admission.version() == getVotingSet().version()) {
+                    commitVotingSet(
+                            version -> new VotingSet(version, getVotingSet().voters(), null));
+                } else if (connected && request instanceof CommitProbe) {
                     CommitPosition position =
                             new CommitPosition(getCommittedTick().seqNo(), homeHistory);
                     context.loop()

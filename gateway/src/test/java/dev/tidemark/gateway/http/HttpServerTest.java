@@ -2,6 +2,7 @@ package dev.tidemark.gateway.http;
 
 import static dev.tidemark.gateway.RawConnection.formatHead;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.Json;
@@ -13,6 +14,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -71,6 +73,23 @@ class HttpServerTest {
         connection.close();
         await().until(() -> readGauge("inflight.requests") == 0 && readGauge("inflight.bytes") == 0);
         server.close();
+    }
+
+    @Test
+    void finishesItsRequestsAndClosesIdleConnectionsWhenItStops() throws Exception {
+        startServer(Map.of());
+        try (RawConnection idle = new RawConnection(server.getPort())) {
+            idle.execute("GET /a/_doc/1", "");
+            connection.sendRequest("POST /_write", "");
+            CompletableFuture<RestResponse> held = heldResponses.take();
+            Thread stopping = Thread.ofPlatform().start(server::close);
+
+            assertThat(idle.awaitEndOfStream()).isTrue();
+            assertThatThrownBy(() -> new RawConnection(server.getPort())).isInstanceOf(ConnectException.class);
+            held.complete(createResponse("1"));
+            assertThat(connection.readResponse().headers()).containsEntry("connection", "close");
+            stopping.join();
+        }
     }
 
     private double readGauge(String name) {

@@ -1,0 +1,178 @@
+package dev.tidemark.channel.readpoint;
+
+import static dev.tidemark.channel.readpoint.SimulatedRegion.GATEWAYS;
+import static dev.tidemark.channel.readpoint.SimulatedRegion.LEAF_RELAYS;
+import static dev.tidemark.channel.readpoint.SimulatedRegion.RELAYS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.config.RecoveryOverride;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.SimulatedDisk;
+import dev.tidemark.transport.simulation.SimulatedNetwork.MessageFaults;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Replaced relays keep running here, and one gateway keeps the voting set that the test gives it. */
+class RelayReplacementTest {
+    private static final List<String> ALL_RELAYS =
+            Stream.concat(RELAYS.stream(), LEAF_RELAYS.stream()).toList();
+    private static final String OUTDATED_GATEWAY = GATEWAYS.getFirst();
+    private static final Settings FORCED = new Settings(Map.of(RecoveryOverride.FORCE_RECOVERY.key(), "true"));
+
+    private SimulatedRegion region;
+    private Catalog outdatedCatalog;
+    private final Map<String, SimulatedDisk> disks = new HashMap<>();
+    private final List<String> violations = new ArrayList<>();
+    private Tick highestRead = Tick.ZERO;
+    private long readCount;
+
+    static LongStream generateSeeds() {
+        return LongStream.range(0, 25);
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateSeeds")
+    void neverDecreasesThroughReplacementsPartitionsAndRestarts(long seed) {
+        startRegion(seed);
+        RandomGenerator random = region.simulation.getRandom();
+        for (int round = 0; round < 6; round++) {
+            List<String> voters = region.getVotingSet().listRelays();
+            List<String> leaves =
+                    ALL_RELAYS.stream().filter(relay -> !voters.contains(relay)).toList();
+            Map<String, SimulatedDisk> oldDisks = new HashMap<>();
+            disks.forEach((relay, disk) -> oldDisks.put(relay, disk.copyAfterPowerLoss(random)));
+            outdatedCatalog = random.nextBoolean() ? region.getLatestCatalog() : outdatedCatalog;
+            String oldRelay = voters.get(random.nextInt(3));
+            region.stalledRelays.add(oldRelay);
+            region.replaceRelay(oldRelay, leaves.get(random.nextInt(2)));
+            runFaults(random, oldRelay);
+            region.simulation.runFor(Duration.ofMillis(2_500));
+            assertThat(region.getVotingSet().joiningRelay()).as("seed %d", seed).isNull();
+
+            String restarted = ALL_RELAYS.get(random.nextInt(ALL_RELAYS.size()));
+            restartRelay(
+                    restarted, random.nextBoolean() ? oldDisks.get(restarted) : new SimulatedDisk(), Settings.DEFAULTS);
+            runFaults(random, oldRelay);
+            region.stalledRelays.clear();
+            region.simulation.runFor(Duration.ofMillis(2_500));
+        }
+
+        assertThat(violations).as("seed %d", seed).isEmpty();
+        assertThat(highestRead.number()).isGreaterThan(region.getCommittedTick().number() - 5);
+    }
+
+    @Test
+    void refusesTheOldMajorityOfWhichOnlyOneRelayWasTold() {
+        startRegion(1);
+        region.stalledRelays.addAll(List.of("relay-1", "relay-2"));
+        region.replaceRelay("relay-1", "relay-4");
+        region.simulation.runFor(Duration.ofSeconds(1));
+        splitNetwork(Set.of("relay-1", "relay-2", OUTDATED_GATEWAY));
+
+        assertThat(countReads(Duration.ofSeconds(2))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    @Test
+    void doesNotVoteBeforeBothPeersAreFencedUnlessForced() {
+        startRegion(2);
+        region.network.getProcess("relay-1").kill();
+        region.network.getProcess("relay-2").kill();
+        region.replaceRelay("relay-1", "relay-4");
+        region.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(countReads(Duration.ofSeconds(2))).isZero();
+
+        restartRelay("relay-4", disks.get("relay-4"), FORCED);
+        assertThat(countReads(Duration.ofSeconds(3))).isPositive();
+        assertThat(region.getVotingSet().joiningRelay()).isNull();
+        assertThat(violations).isEmpty();
+    }
+
+    @Test
+    void resumesReadsInACutOffRegionWhenForcedOnADiskThatIsNotEmpty() {
+        startRegion(3);
+        SimulatedDisk currentDisk = disks.get("relay-2");
+        region.connected = false;
+        region.network.getProcess("relay-1").kill();
+        restartRelay("relay-2", currentDisk, Settings.DEFAULTS);
+        region.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(countReads(Duration.ofSeconds(3))).isZero();
+
+        restartRelay("relay-2", new SimulatedDisk(), FORCED);
+        assertThat(countReads(Duration.ofSeconds(3))).isZero();
+
+        restartRelay("relay-2", currentDisk, FORCED);
+        assertThat(countReads(Duration.ofSeconds(3))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    private void startRegion(long seed) {
+        region = new SimulatedRegion(seed);
+        outdatedCatalog = region.catalog;
+        ALL_RELAYS.forEach(relay -> restartRelay(relay, new SimulatedDisk(), Settings.DEFAULTS));
+        GATEWAYS.forEach(this::startReads);
+        assertThat(countReads(Duration.ofSeconds(2))).isPositive();
+    }
+
+    /** Each partition puts the outdated gateway with the replaced relay and some others. */
+    private void runFaults(RandomGenerator random, String oldRelay) {
+        region.network.setMessageFaults(new MessageFaults(0.1, 0.1, 0.02));
+        for (int i = 0; i < 4; i++) {
+            region.simulation.runFor(Duration.ofMillis(random.nextInt(300)));
+            Stream<String> others = ALL_RELAYS.stream().filter(_ -> random.nextInt(3) == 0);
+            splitNetwork(
+                    Stream.concat(Stream.of(oldRelay, OUTDATED_GATEWAY), others).collect(Collectors.toSet()));
+            region.simulation.runFor(Duration.ofMillis(random.nextInt(900)));
+            splitNetwork(Set.of());
+        }
+        region.network.setMessageFaults(MessageFaults.NONE);
+    }
+
+    private void splitNetwork(Set<String> side) {
+        region.network.setPartition((from, to) -> side.contains(from) != side.contains(to));
+    }
+
+    private long countReads(Duration duration) {
+        long countBefore = readCount;
+        region.simulation.runFor(duration);
+        return readCount - countBefore;
+    }
+
+    private void restartRelay(String relay, SimulatedDisk disk, Settings settings) {
+        region.network.getProcess(relay).kill();
+        disks.put(relay, disk);
+        region.startRelay(relay, disk, settings);
+    }
+
+    /** Every read has a new client, so that its memory of the point cannot hide a regression. */
+    private void startReads(String gateway) {
+        RoleContext context = region.network.startRole(gateway, Role.GATEWAY, Settings.DEFAULTS);
+        context.loop().schedulePeriodically(Duration.ofMillis(37), () -> {
+            context.membership()
+                    .observeCatalog(gateway.equals(OUTDATED_GATEWAY) ? outdatedCatalog : region.getLatestCatalog());
+            Tick floor = highestRead;
+            new ExchangeClient(context).exchange(Tick.ZERO).thenAccept(observed -> {
+                readCount++;
+                highestRead = Tick.selectNewer(highestRead, observed.tick());
+                if (observed.tick().seqNo() < floor.seqNo()) {
+                    violations.add(gateway + " read " + observed.tick() + " after " + floor);
+                }
+            });
+        });
+    }
+}

@@ -1,0 +1,237 @@
+package dev.tidemark.home.catalog;
+
+import static dev.tidemark.home.TestTopology.TOPOLOGY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.VotingSet;
+import dev.tidemark.core.record.Tick;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+/** The operator's changes, and the steps that follow from the reports of region {@code eu}. */
+class MembershipTest {
+    private static final int MAX_MOVE_COUNT = 2;
+
+    private record Copy(String node, ShardId shard) {}
+
+    private Catalog catalog = Catalog.createEmpty(TOPOLOGY);
+    private final Set<String> downNodes = new HashSet<>();
+    private final Set<Copy> currentCopies = new HashSet<>();
+
+    @Property(tries = 200)
+    void reachesABalancedPlacementWithFewCopiesAtATime(
+            @ForAll @IntRange(min = 1, max = 12) int shardCount,
+            @ForAll @IntRange(max = 3) int replicaCount,
+            @ForAll @IntRange(max = 3) int newReplicaCount,
+            @ForAll @IntRange(min = 1, max = 4) int addedCount) {
+        catalog = Catalog.createEmpty(TOPOLOGY);
+        createIndex("items", shardCount, replicaCount);
+        createIndex("other", 3, 0);
+        for (int i = 0; i < addedCount; i++) {
+            addNode("new-" + i, "eu", Role.RELAY, Role.INDEX);
+        }
+        change(editor -> editor.drainNode("eu-1"));
+        change(editor -> editor.setReplicaCount("items", newReplicaCount));
+
+        reconcileFully();
+
+        List<String> nodes = catalog.topology().listActiveNodes("eu", Role.INDEX);
+        List<List<String>> shards =
+                catalog.getIndex("items").getTargetGeneration().placement().get("eu");
+        int copyCount = Math.min(newReplicaCount + 1, nodes.size());
+        assertThat(shards)
+                .allSatisfy(copies -> assertThat(copies)
+                        .hasSize(copyCount)
+                        .doesNotHaveDuplicates()
+                        .isSubsetOf(nodes));
+        int total = shardCount * copyCount;
+        for (String node : nodes) {
+            assertThat((int) shards.stream()
+                            .filter(copies -> copies.contains(node))
+                            .count())
+                    .isBetween(total / nodes.size(), Math.ceilDiv(total, nodes.size()));
+        }
+        assertThat(catalog.topology().getState("eu-1")).isEqualTo(NodeState.DRAINED);
+    }
+
+    @Test
+    void movesNothingOffANodeThatIsOnlyDown() {
+        createIndex("items", 6, 1);
+        Catalog before = catalog;
+        downNodes.add("eu-2");
+
+        reconcileFully();
+
+        assertThat(catalog).isEqualTo(before);
+    }
+
+    @Test
+    void replacesOneVoterAtATimeAndOnlyWhileTheOthersAreUp() {
+        addNode("eu-4", "eu", Role.RELAY);
+        addNode("eu-5", "eu", Role.RELAY);
+        change(editor -> editor.drainNode("eu-1"));
+        change(editor -> editor.drainNode("eu-2"));
+        downNodes.add("eu-3");
+        assertThat(reconcileOnce()).isFalse();
+
+        downNodes.clear();
+        downNodes.add("eu-2");
+        assertThat(reconcileOnce()).isTrue();
+        assertThat(catalog.topology().listVotingRelays("eu")).containsExactly("eu-1", "eu-4", "eu-3");
+        assertThat(reconcileOnce()).isFalse();
+        long version = catalog.topology().getVotingSet("eu").version();
+        change(editor -> editor.admitRelay("eu", version - 1));
+        assertThat(reconcileOnce()).isFalse();
+
+        reconcileFully();
+        assertThat(catalog.topology().listVotingRelays("eu")).containsExactly("eu-5", "eu-4", "eu-3");
+        change(editor -> editor.removeNode("eu-1"));
+        assertThat(catalog.topology().nodeStates()).isEqualTo(Map.of("eu-2", NodeState.DRAINED));
+    }
+
+    @Test
+    void keepsTheLastGatewayThatIsUp() {
+        addNode("eu-4", "eu", Role.GATEWAY);
+        downNodes.addAll(List.of("eu-1", "eu-2", "eu-3"));
+        change(editor -> editor.drainNode("eu-4"));
+        assertThat(reconcileOnce()).isFalse();
+
+        change(editor -> editor.cancelDrain("eu-4"));
+        assertThat(catalog.topology().nodeStates()).isEmpty();
+    }
+
+    @Test
+    void addsARegionDuringARebuildAndRemovesItAgain() {
+        createIndex("items", 2, 1);
+        RebuildOptions options = new RebuildOptions(Generation.Source.LOCAL, false);
+        catalog = createEditor().beginRebuild("items", new Layout(4, 0, false, "{}", "{}"), options, _ -> true);
+        Catalog before = catalog;
+        List<NodeSpec> nodes = List.of(
+                createNode("ap-1", "ap", Role.RELAY, Role.INDEX),
+                createNode("ap-2", "ap", Role.RELAY, Role.GATEWAY),
+                createNode("ap-3", "ap", Role.RELAY));
+        change(editor -> editor.addNodes(nodes));
+
+        IndexMetadata index = catalog.getIndex("items");
+        assertThat(CatalogEditor.listBuildingRegions(index)).contains("ap");
+        assertThat(index.getActiveGeneration("ap").listReplicaNodes("ap", 1)).containsExactly("ap-1");
+        assertThat(index.getTargetGeneration().listReplicaNodes("ap", 3)).containsExactly("ap-1");
+        assertThat(new MembershipEditor(createEditor()).addNodes(nodes)).isSameAs(catalog);
+
+        change(editor -> editor.removeRegion("ap"));
+        assertThat(catalog.indexes()).isEqualTo(before.indexes());
+        assertThat(catalog.topology()).isEqualTo(before.topology());
+    }
+
+    @Test
+    void refusesInvalidNodes() {
+        assertThatThrownBy(() -> addNode("ap-1", "ap", Role.RELAY, Role.INDEX, Role.GATEWAY))
+                .hasMessageContaining("at least 3 with role [relay] in region [ap], found 1");
+        assertThatThrownBy(() -> addNode("eu-4", "eu", Role.LOG)).hasMessageContaining("must be in the home region");
+        assertThatThrownBy(() -> addNode("eu-1", "eu", Role.INDEX)).hasMessageContaining("exists with another");
+        assertThatThrownBy(() -> change(editor -> editor.drainNode("eu-9")))
+                .hasMessageContaining("unknown node [eu-9]");
+        NodeSpec node = new NodeSpec("eu-4", "eu", List.of(Role.GATEWAY), "host", 1, 0, 1, Map.of());
+        assertThatThrownBy(() -> change(editor -> editor.addNodes(List.of(node))))
+                .hasMessageContaining("address [host:1] is already used");
+    }
+
+    private void reconcileFully() {
+        for (int step = 0; step < 200; step++) {
+            VotingSet votingSet = catalog.topology().getVotingSet("eu");
+            change(editor -> editor.admitRelay("eu", votingSet.version()));
+            boolean changed = reconcileOnce();
+            while (reconcileOnce()) {
+                changed = true;
+            }
+            List<Copy> pending = listCopies().stream()
+                    .filter(copy -> !currentCopies.contains(copy))
+                    .toList();
+            assertThat(pending).hasSizeLessThanOrEqualTo(MAX_MOVE_COUNT);
+            assertThat(pending).extracting(Copy::shard).doesNotHaveDuplicates();
+            completeCopies();
+            if (!changed) {
+                return;
+            }
+        }
+        throw new AssertionError("the placement keeps changing: " + catalog);
+    }
+
+    private boolean reconcileOnce() {
+        Tick point = new Tick(catalog.seqNo() + 1, 1, catalog.seqNo());
+        Map<String, List<ReplicaStatus>> replicas = new TreeMap<>();
+        catalog.topology().listNodes("eu", Role.INDEX).forEach(node -> replicas.put(node, new ArrayList<>()));
+        listCopies().stream()
+                .filter(currentCopies::contains)
+                .forEach(copy -> replicas.get(copy.node())
+                        .add(new ReplicaStatus(
+                                copy.shard(), ReplicaStatus.State.FOLLOWING, List.of(point), 0, 0, 0, 0, 0, null)));
+        replicas.keySet().removeAll(downNodes);
+        LinkStatus link = new LinkStatus(null, null, List.of(), point.seqNo(), 0, 0, 0, false);
+        RegionStatus status =
+                new RegionStatus("eu", "eu-3", point, 0L, Map.of(), link, replicas, List.copyOf(downNodes));
+        long previousSeqNo = catalog.seqNo();
+        catalog = new RegionReconciler(createEditor(), status).planStep(MAX_MOVE_COUNT);
+        return catalog.seqNo() != previousSeqNo;
+    }
+
+    private List<Copy> listCopies() {
+        List<Copy> copies = new ArrayList<>();
+        for (IndexMetadata index : catalog.indexes()) {
+            Generation generation = index.getTargetGeneration();
+            for (ShardId shard : index.listShards(generation)) {
+                generation
+                        .listReplicaNodes("eu", shard.shardNumber())
+                        .forEach(node -> copies.add(new Copy(node, shard)));
+            }
+        }
+        return copies;
+    }
+
+    private void completeCopies() {
+        currentCopies.clear();
+        currentCopies.addAll(listCopies());
+    }
+
+    private void createIndex(String name, int shardCount, int replicaCount) {
+        catalog = createEditor().createIndex(name, new Layout(shardCount, replicaCount, false, "{}", "{}"));
+        completeCopies();
+    }
+
+    private void addNode(String name, String region, Role... roles) {
+        change(editor -> editor.addNodes(List.of(createNode(name, region, roles))));
+    }
+
+    private void change(Function<MembershipEditor, Catalog> change) {
+        catalog = change.apply(new MembershipEditor(createEditor()));
+    }
+
+    private CatalogEditor createEditor() {
+        return new CatalogEditor(catalog, catalog.seqNo() + 2, Map.of());
+    }
+
+    private static NodeSpec createNode(String name, String region, Role... roles) {
+        return new NodeSpec(name, region, List.of(roles), "127.0.0.1", 0, 0, 0, Map.of());
+    }
+}

@@ -1,0 +1,87 @@
+package dev.tidemark.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.transport.simulation.SimulatedDisk;
+import dev.tidemark.transport.simulation.SimulatedNetwork;
+import dev.tidemark.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TopologyGossipTest {
+    private static final Topology CONFIGURED = createTopology("a", "b");
+    private static final Topology CURRENT = createTopology("a", "c");
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedNetwork network = new SimulatedNetwork(simulation, createTopology("a", "b", "c"));
+    private final SimulatedDisk disk = new SimulatedDisk();
+
+    @Test
+    void reachesANodeThatKnowsNoRunningPeerAndSurvivesItsRestart() {
+        Membership outdated = startNode("a", CONFIGURED, disk);
+        startNode("c", CURRENT, new SimulatedDisk()).observeCatalog(createCatalog(9, 1, CURRENT));
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(outdated.getTopology()).isEqualTo(CURRENT);
+        assertThat(TopologyGossip.loadMembership(disk, CONFIGURED, "a").getTopology())
+                .isEqualTo(CURRENT);
+    }
+
+    @Test
+    void prefersTheLocalCatalogToALongerHistoryThatConflicts() {
+        Membership restored = startNode("a", CONFIGURED, disk);
+        restored.observeCatalog(createCatalog(9, 1, CURRENT));
+        restored.observeCatalog(createCatalog(5, 2, CONFIGURED));
+        startNode("c", CURRENT, new SimulatedDisk()).observeCatalog(createCatalog(9, 1, CURRENT));
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(restored.getTopology()).isEqualTo(CONFIGURED);
+    }
+
+    @Test
+    void ignoresTheCatalogsFromBeforeANodeWasAdded() {
+        Membership added = startNode("c", CURRENT, disk);
+        added.observeCatalog(createCatalog(1, 1, CONFIGURED));
+
+        assertThat(added.getTopology()).isEqualTo(CURRENT);
+    }
+
+    private Membership startNode(String node, Topology configured, SimulatedDisk nodeDisk) {
+        RoleContext base = network.startRole(node, Role.GATEWAY, Settings.DEFAULTS);
+        Membership membership = TopologyGossip.loadMembership(nodeDisk, configured, node);
+        TopologyGossip.start(
+                new RoleContext(
+                        base.node(),
+                        membership,
+                        base.settings(),
+                        base.endpoint(),
+                        base.loop(),
+                        base.random(),
+                        base.metrics()),
+                nodeDisk);
+        return membership;
+    }
+
+    private static Catalog createCatalog(long seqNo, long epochId, Topology topology) {
+        return new Catalog(
+                seqNo, new History(List.of(new History.Epoch(epochId, 1))), topology, List.of(), Settings.DEFAULTS);
+    }
+
+    private static Topology createTopology(String... nodes) {
+        return new Topology(
+                "us",
+                Stream.of(nodes)
+                        .map(node -> new NodeSpec(node, "us", List.of(Role.GATEWAY), "localhost", 0, 0, 0, Map.of()))
+                        .toList());
+    }
+}
