@@ -1,6 +1,6 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.Role;
@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 final class LastingFault {
     private static final Logger LOG = LoggerFactory.getLogger(LastingFault.class);
     private static final Duration MAX_LAG = Duration.ofSeconds(3);
+
+    private static final Duration FAULT_DURATION = Duration.ofSeconds(1);
 
     /** Outlasts every lease, and the time for which relays keep the log of a silent node. */
     private static final Duration LONG_FAULT_DURATION = Duration.ofSeconds(65);
@@ -66,22 +68,26 @@ final class LastingFault {
         injectFault(kind, node, other);
     }
 
-    /** Waits for progress in spite of the fault, and then ends it. */
+    /** Waits for progress in spite of the fault, demands that reads then stay fresh, and ends the fault. */
     void awaitProgress() {
         workload.setWriting(true);
-        for (String region : cluster.listRegions()) {
-            List<SimulatedNode> nodes = new ArrayList<>(cluster.listNodes(region));
-            nodes.removeAll(affectedNodes);
-            if (!nodes.isEmpty() && !cluster.waitUntil(() -> isServing(region, nodes), Convergence.TIMEOUT)) {
-                throw new AssertionError("progress: region " + region + " is not current during " + description
-                        + cluster.describeState());
+        List<String> regions = cluster.listRegions().stream().filter(region -> !listUnaffectedNodes(region).isEmpty()).toList();
+        for (String region : regions) {
+            if (!cluster.waitUntil(() -> isCurrent(region), Convergence.TIMEOUT)) {
+                throw createFailure("region " + region + " is not current");
             }
         }
-        if (cluster.getRandom().nextInt(LONG_FAULT_ODDS) == 0) {
-            cluster.getSimulation().runFor(LONG_FAULT_DURATION);
+        FreshnessDemand demand = new FreshnessDemand(0, MAX_LAG, Duration.ZERO);
+        Duration duration = cluster.getRandom().nextInt(LONG_FAULT_ODDS) == 0 ? LONG_FAULT_DURATION : FAULT_DURATION;
+        if (cluster.waitUntil(() -> !isServing(Scenario.selectElement(cluster.getRandom(), regions), demand), duration)) {
+            throw createFailure("a region has stopped serving fresh reads");
         }
         LOG.info("ending the lasting fault");
         undoActions.forEach(Runnable::run);
+    }
+
+    private AssertionError createFailure(String problem) {
+        return new AssertionError("progress: " + problem + " during " + description + cluster.describeState());
     }
 
     private void injectFault(Kind kind, SimulatedNode node, SimulatedNode other) {
@@ -129,34 +135,46 @@ final class LastingFault {
         undoActions.add(partitions.addRandomPartition(first, second, cluster.getRandom()));
     }
 
-    private boolean isServing(String region, List<SimulatedNode> nodes) {
-        Catalog catalog = cluster.getHistory().getState().catalog();
-        List<String> indexNames = new ArrayList<>();
-        for (IndexMetadata index : catalog.indexes()) {
-            Generation active = index.getActiveGeneration(region);
-            if (!isPlacedOn(nodes, active)) {
-                // I8 stops the whole region's point before a cutover to a generation that lacks a shard.
-                if (active.number() > 1 && !isActiveAtPoint(region, index)) {
-                    return true;
-                }
-            } else if (!active.equals(index.getTargetGeneration()) && isPlacedOn(nodes, index.getTargetGeneration())) {
-                workload.allowCutover(index.name());
-                return false;
-            } else {
-                indexNames.add(index.name());
-            }
-        }
-        long seqNo = cluster.getHistory().getState().seqNo();
-        return SimulatedCluster.listGateways(nodes).stream()
-                .allMatch(gateway -> isServing(gateway, indexNames, new FreshnessDemand(seqNo, MAX_LAG, MAX_LAG)));
+    private List<SimulatedNode> listUnaffectedNodes(String region) {
+        return cluster.listNodes(region).stream().filter(node -> !affectedNodes.contains(node)).toList();
     }
 
-    private boolean isServing(GatewayNode gateway, List<String> indexNames, FreshnessDemand demand) {
-        return cluster.awaitResult(gateway.callHome(new GetCatalogRequest())).isPresent()
-                && indexNames.stream()
-                        .allMatch(name -> cluster.awaitResult(gateway.readIndex(name, demand))
-                                .filter(ReadResult.Success.class::isInstance)
-                                .isPresent());
+    private boolean isCurrent(String region) {
+        List<SimulatedNode> nodes = listUnaffectedNodes(region);
+        AppliedState home = cluster.getHistory().getState();
+        for (IndexMetadata index : home.catalog().indexes()) {
+            Generation active = index.getActiveGeneration(region);
+            Generation target = index.getTargetGeneration();
+            if (!active.equals(target) && isPlacedOn(nodes, active) && isPlacedOn(nodes, target)) {
+                workload.allowCutover(index.name());
+                return false;
+            }
+        }
+        return SimulatedCluster.listGateways(nodes).stream()
+                        .allMatch(gateway -> cluster.awaitResult(gateway.callHome(new GetCatalogRequest())).isPresent())
+                && isServing(region, new FreshnessDemand(home.seqNo(), MAX_LAG, MAX_LAG));
+    }
+
+    /** Reads each index that has all of its shards on unaffected nodes, through each unaffected gateway. */
+    private boolean isServing(String region, FreshnessDemand demand) {
+        List<SimulatedNode> nodes = listUnaffectedNodes(region);
+        for (IndexMetadata index : cluster.getHistory().getState().catalog().indexes()) {
+            for (GatewayNode gateway : SimulatedCluster.listGateways(nodes)) {
+                if (isExpectedToServe(region, index.name()) && cluster.awaitResult(gateway.readIndex(index.name(), demand)).filter(ReadResult.Success.class::isInstance).isEmpty()) {
+                    return !isExpectedToServe(region, index.name());
+                }
+            }
+        }
+        return true;
+    }
+
+    /** I8 stops the whole region's point before a cutover to a generation that lacks a shard. */
+    private boolean isExpectedToServe(String region, String indexName) {
+        List<SimulatedNode> nodes = listUnaffectedNodes(region);
+        return cluster.getHistory().getState().catalog().indexes().stream().allMatch(index -> {
+            Generation active = index.getActiveGeneration(region);
+            return isPlacedOn(nodes, active) || (!index.name().equals(indexName) && (active.number() == 1 || isActiveAtPoint(region, index)));
+        });
     }
 
     private boolean isActiveAtPoint(String region, IndexMetadata index) {
