@@ -126,7 +126,8 @@ final class MaxRegister {
 
     /** Returns whether the register is back at its floor. Until then, a second disk loss in the region is not covered. */
     boolean hasReachedFloor() {
-        return isRecovered() && store.getDurableState().tick().seqNo() >= floorSeqNo;
+        RegisterState durable = store.getDurableState();
+return isRecovered() && durable.voted() && durable.tick().seqNo() >= floorSeqNo;
     }
 
     void advanceSyncedTick(Tick tick) {
@@ -159,9 +160,12 @@ final class MaxRegister {
         return respondWhen(() -> {
             RegisterState durable = store.getDurableState();
             if (durable.tick().seqNo() >= candidate.seqNo()) {
-                return durable.tick().seqNo() >= floorSeqNo
-                        && durable.tick().seqNo() <= syncedTick.seqNo()
-                        && durable.getIncarnation(localNode) >= minimumIncarnation;
+                boolean current = durable.tick().seqNo() >= floorSeqNo && durable.tick().seqNo() <= syncedTick.seqNo() && durable.getIncarnation(localNode) >= minimumIncarnation;
+if (current && !durable.voted()) {
+// Otherwise the majority that holds the point could pass for two empty disks after a power loss.
+store.markVoted();
+}
+return current && durable.voted();
             }
             if (candidate.seqNo() <= syncedTick.seqNo()) {
                 store.raise(candidate, Map.of());
@@ -203,7 +207,7 @@ final class MaxRegister {
                 state.tick(),
                 state.incarnations(),
                 getVotingSet(),
-                !state.hasPublishedTick(),
+                !state.voted(),
                 freshness.findLagNanos(state.tick()));
     }
 

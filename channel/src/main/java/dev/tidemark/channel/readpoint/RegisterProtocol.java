@@ -31,7 +31,7 @@ public final class RegisterProtocol {
      *
      * @param incarnations by relay, as this relay knows them
      * @param votingSet the newest that this relay knows
-     * @param empty whether the relay has seen no published point since its disk was created
+     * @param empty whether the relay has answered no exchange since its disk was created
      * @param lagNanos the upper bound on the lag of {@code tick} when the reply was made, or null if none is known
      */
     public record RegisterValue(

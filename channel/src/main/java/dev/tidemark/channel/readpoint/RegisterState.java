@@ -10,20 +10,21 @@ import java.util.TreeMap;
  *
  * @param tick the register's value
  * @param publishedTick a tick that a majority of the registers is known to have reached
+ * @param voted whether the register has recovered on this disk. It is stored before the first answer to an exchange.
  */
 record RegisterState(
-        Tick tick, Map<String, Long> incarnations, VotingSet votingSet, Tick publishedTick, long replayFloorSeqNo) {
-    static final RegisterState EMPTY = new RegisterState(Tick.ZERO, Map.of(), VotingSet.UNKNOWN, Tick.ZERO, 0);
+        Tick tick, Map<String, Long> incarnations, VotingSet votingSet, Tick publishedTick, long replayFloorSeqNo, boolean voted) {
+    static final RegisterState EMPTY = new RegisterState(Tick.ZERO, Map.of(), VotingSet.UNKNOWN, Tick.ZERO, 0, false);
 
     RegisterState raiseVotingSet(VotingSet other) {
         return new RegisterState(
-                tick, incarnations, VotingSet.selectNewer(votingSet, other), publishedTick, replayFloorSeqNo);
+                tick, incarnations, VotingSet.selectNewer(votingSet, other), publishedTick, replayFloorSeqNo, voted);
     }
 
     RegisterState raise(Tick otherTick, Map<String, Long> otherIncarnations) {
         Map<String, Long> merged = new TreeMap<>(incarnations);
         otherIncarnations.forEach((relay, incarnation) -> merged.merge(relay, incarnation, Math::max));
-        return new RegisterState(Tick.selectNewer(tick, otherTick), merged, votingSet, publishedTick, replayFloorSeqNo);
+        return new RegisterState(Tick.selectNewer(tick, otherTick), merged, votingSet, publishedTick, replayFloorSeqNo, voted);
     }
 
     RegisterState raiseHints(Tick otherPublishedTick, long otherReplayFloorSeqNo) {
@@ -32,12 +33,10 @@ record RegisterState(
                 incarnations,
                 votingSet,
                 Tick.selectNewer(publishedTick, otherPublishedTick),
-                Math.max(replayFloorSeqNo, otherReplayFloorSeqNo));
+                Math.max(replayFloorSeqNo, otherReplayFloorSeqNo), voted);
     }
 
-    boolean hasPublishedTick() {
-        return publishedTick.seqNo() > 0;
-    }
+    RegisterState markVoted() { return new RegisterState(tick, incarnations, votingSet, publishedTick, replayFloorSeqNo, true); }
 
     long getIncarnation(String relay) {
         return incarnations.getOrDefault(relay, 0L);

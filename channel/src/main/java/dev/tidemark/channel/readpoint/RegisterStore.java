@@ -71,20 +71,20 @@ final class RegisterStore {
         updateState(pendingState.raiseVotingSet(votingSet));
     }
 
-    private void updateState(RegisterState raised) {
+    void markVoted() { updateState(pendingState.markVoted()); }
+
+private void updateState(RegisterState raised) {
         if (!raised.equals(pendingState)) {
             pendingState = raised;
             requestWrite();
         }
     }
 
-    /** Raises the components that are safe at any older value. After the first, they wait for the next write. */
+    /** Raises the components that are safe at any older value. They wait for the next write. */
     void raiseHints(Tick publishedTick, long replayFloorSeqNo) {
-        boolean wasEmpty = !pendingState.hasPublishedTick();
+        
         pendingState = pendingState.raiseHints(publishedTick, replayFloorSeqNo);
-        if (wasEmpty && pendingState.hasPublishedTick()) {
-            requestWrite();
-        }
+        
     }
 
     Optional<Catalog> findCatalog(long seqNo) {
