@@ -127,7 +127,7 @@ final class MaxRegister {
     /** Returns whether the register is back at its floor. Until then, a second disk loss in the region is not covered. */
     boolean hasReachedFloor() {
         RegisterState durable = store.getDurableState();
-return isRecovered() && durable.voted() && durable.tick().seqNo() >= floorSeqNo;
+        return isRecovered() && durable.voted() && durable.tick().seqNo() >= floorSeqNo;
     }
 
     void advanceSyncedTick(Tick tick) {
@@ -160,12 +160,14 @@ return isRecovered() && durable.voted() && durable.tick().seqNo() >= floorSeqNo;
         return respondWhen(() -> {
             RegisterState durable = store.getDurableState();
             if (durable.tick().seqNo() >= candidate.seqNo()) {
-                boolean current = durable.tick().seqNo() >= floorSeqNo && durable.tick().seqNo() <= syncedTick.seqNo() && durable.getIncarnation(localNode) >= minimumIncarnation;
-if (current && !durable.voted()) {
-// Otherwise the majority that holds the point could pass for two empty disks after a power loss.
-store.markVoted();
-}
-return current && durable.voted();
+                boolean current = durable.tick().seqNo() >= floorSeqNo
+                        && durable.tick().seqNo() <= syncedTick.seqNo()
+                        && durable.getIncarnation(localNode) >= minimumIncarnation;
+                if (current && !durable.voted()) {
+                    // Otherwise the majority that holds the point could pass for two empty disks after a power loss.
+                    store.markVoted();
+                }
+                return current && durable.voted();
             }
             if (candidate.seqNo() <= syncedTick.seqNo()) {
                 store.raise(candidate, Map.of());

@@ -13,7 +13,12 @@ import java.util.TreeMap;
  * @param voted whether the register has recovered on this disk. It is stored before the first answer to an exchange.
  */
 record RegisterState(
-        Tick tick, Map<String, Long> incarnations, VotingSet votingSet, Tick publishedTick, long replayFloorSeqNo, boolean voted) {
+        Tick tick,
+        Map<String, Long> incarnations,
+        VotingSet votingSet,
+        Tick publishedTick,
+        long replayFloorSeqNo,
+        boolean voted) {
     static final RegisterState EMPTY = new RegisterState(Tick.ZERO, Map.of(), VotingSet.UNKNOWN, Tick.ZERO, 0, false);
 
     RegisterState raiseVotingSet(VotingSet other) {
@@ -24,7 +29,8 @@ record RegisterState(
     RegisterState raise(Tick otherTick, Map<String, Long> otherIncarnations) {
         Map<String, Long> merged = new TreeMap<>(incarnations);
         otherIncarnations.forEach((relay, incarnation) -> merged.merge(relay, incarnation, Math::max));
-        return new RegisterState(Tick.selectNewer(tick, otherTick), merged, votingSet, publishedTick, replayFloorSeqNo, voted);
+        return new RegisterState(
+                Tick.selectNewer(tick, otherTick), merged, votingSet, publishedTick, replayFloorSeqNo, voted);
     }
 
     RegisterState raiseHints(Tick otherPublishedTick, long otherReplayFloorSeqNo) {
@@ -33,10 +39,13 @@ record RegisterState(
                 incarnations,
                 votingSet,
                 Tick.selectNewer(publishedTick, otherPublishedTick),
-                Math.max(replayFloorSeqNo, otherReplayFloorSeqNo), voted);
+                Math.max(replayFloorSeqNo, otherReplayFloorSeqNo),
+                voted);
     }
 
-    RegisterState markVoted() { return new RegisterState(tick, incarnations, votingSet, publishedTick, replayFloorSeqNo, true); }
+    RegisterState markVoted() {
+        return new RegisterState(tick, incarnations, votingSet, publishedTick, replayFloorSeqNo, true);
+    }
 
     long getIncarnation(String relay) {
         return incarnations.getOrDefault(relay, 0L);

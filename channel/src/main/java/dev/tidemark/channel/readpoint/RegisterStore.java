@@ -71,9 +71,11 @@ final class RegisterStore {
         updateState(pendingState.raiseVotingSet(votingSet));
     }
 
-    void markVoted() { updateState(pendingState.markVoted()); }
+    void markVoted() {
+        updateState(pendingState.markVoted());
+    }
 
-private void updateState(RegisterState raised) {
+    private void updateState(RegisterState raised) {
         if (!raised.equals(pendingState)) {
             pendingState = raised;
             requestWrite();
@@ -82,9 +84,8 @@ private void updateState(RegisterState raised) {
 
     /** Raises the components that are safe at any older value. They wait for the next write. */
     void raiseHints(Tick publishedTick, long replayFloorSeqNo) {
-        
+
         pendingState = pendingState.raiseHints(publishedTick, replayFloorSeqNo);
-        
     }
 
     Optional<Catalog> findCatalog(long seqNo) {

@@ -1,12 +1,12 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.home.api.GetCatalogRequest;
+import dev.tidemark.home.store.AppliedState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,15 +71,18 @@ final class LastingFault {
     /** Waits for progress in spite of the fault, demands that reads then stay fresh, and ends the fault. */
     void awaitProgress() {
         workload.setWriting(true);
-        List<String> regions = cluster.listRegions().stream().filter(region -> !listUnaffectedNodes(region).isEmpty()).toList();
-        for (String region : regions) {
-            if (!cluster.waitUntil(() -> isCurrent(region), Convergence.TIMEOUT)) {
-                throw createFailure("region " + region + " is not current");
-            }
+        List<String> regions = cluster.listRegions().stream()
+                .filter(region -> !listUnaffectedNodes(region).isEmpty())
+                .toList();
+        if (!cluster.waitUntil(() -> areRegionsCurrent(regions), Convergence.TIMEOUT)) {
+            throw createFailure("a region is not current");
         }
+        List<IndexMetadata> indexes = listIndexes();
         FreshnessDemand demand = new FreshnessDemand(0, MAX_LAG, Duration.ZERO);
         Duration duration = cluster.getRandom().nextInt(LONG_FAULT_ODDS) == 0 ? LONG_FAULT_DURATION : FAULT_DURATION;
-        if (cluster.waitUntil(() -> !isServing(Scenario.selectElement(cluster.getRandom(), regions), demand), duration)) {
+        // An index that a delayed request creates, or a shard that moves, need not be served at once.
+        if (cluster.waitUntil(() -> !isServing(Scenario.selectElement(cluster.getRandom(), regions), demand), duration)
+                && indexes.equals(listIndexes())) {
             throw createFailure("a region has stopped serving fresh reads");
         }
         LOG.info("ending the lasting fault");
@@ -136,7 +139,18 @@ final class LastingFault {
     }
 
     private List<SimulatedNode> listUnaffectedNodes(String region) {
-        return cluster.listNodes(region).stream().filter(node -> !affectedNodes.contains(node)).toList();
+        return cluster.listNodes(region).stream()
+                .filter(node -> !affectedNodes.contains(node))
+                .toList();
+    }
+
+    private List<IndexMetadata> listIndexes() {
+        return cluster.getHistory().getState().catalog().indexes();
+    }
+
+    private boolean areRegionsCurrent(List<String> regions) {
+        List<IndexMetadata> indexes = listIndexes();
+        return regions.stream().allMatch(this::isCurrent) && indexes.equals(listIndexes());
     }
 
     private boolean isCurrent(String region) {
@@ -151,16 +165,20 @@ final class LastingFault {
             }
         }
         return SimulatedCluster.listGateways(nodes).stream()
-                        .allMatch(gateway -> cluster.awaitResult(gateway.callHome(new GetCatalogRequest())).isPresent())
+                        .allMatch(gateway -> cluster.awaitResult(gateway.callHome(new GetCatalogRequest()))
+                                .isPresent())
                 && isServing(region, new FreshnessDemand(home.seqNo(), MAX_LAG, MAX_LAG));
     }
 
     /** Reads each index that has all of its shards on unaffected nodes, through each unaffected gateway. */
     private boolean isServing(String region, FreshnessDemand demand) {
         List<SimulatedNode> nodes = listUnaffectedNodes(region);
-        for (IndexMetadata index : cluster.getHistory().getState().catalog().indexes()) {
+        for (IndexMetadata index : listIndexes()) {
             for (GatewayNode gateway : SimulatedCluster.listGateways(nodes)) {
-                if (isExpectedToServe(region, index.name()) && cluster.awaitResult(gateway.readIndex(index.name(), demand)).filter(ReadResult.Success.class::isInstance).isEmpty()) {
+                if (isExpectedToServe(region, index.name())
+                        && cluster.awaitResult(gateway.readIndex(index.name(), demand))
+                                .filter(ReadResult.Success.class::isInstance)
+                                .isEmpty()) {
                     return !isExpectedToServe(region, index.name());
                 }
             }
@@ -171,9 +189,10 @@ final class LastingFault {
     /** I8 stops the whole region's point before a cutover to a generation that lacks a shard. */
     private boolean isExpectedToServe(String region, String indexName) {
         List<SimulatedNode> nodes = listUnaffectedNodes(region);
-        return cluster.getHistory().getState().catalog().indexes().stream().allMatch(index -> {
+        return listIndexes().stream().allMatch(index -> {
             Generation active = index.getActiveGeneration(region);
-            return isPlacedOn(nodes, active) || (!index.name().equals(indexName) && (active.number() == 1 || isActiveAtPoint(region, index)));
+            return isPlacedOn(nodes, active)
+                    || (!index.name().equals(indexName) && (active.number() == 1 || isActiveAtPoint(region, index)));
         });
     }
 
