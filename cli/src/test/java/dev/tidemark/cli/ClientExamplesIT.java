@@ -1,16 +1,23 @@
 package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tidemark.rig.local.LocalClusterSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.opensearch._types.OpenSearchException;
+import org.opensearch.client.transport.OpenSearchTransport;
+import org.opensearch.client.transport.TransportOptions;
+import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
 /** Runs copies of the client examples with their documented commands, against two regions that are 250 ms apart. */
 class ClientExamplesIT {
@@ -43,6 +50,22 @@ class ClientExamplesIT {
 
         assertThat(runCommand(maven, "-B", "-q", "compile", "exec:java", "-Dexec.args=" + homeUrl + " " + distantUrl))
                 .contains("Found Listing[title=Oak table, price=70]");
+    }
+
+    /** The Java example depends on this for its retry, which a run does not always need. */
+    @Test
+    void javaClientSendsTheWatermarkHeaderAndReportsStatus412() throws Exception {
+        try (OpenSearchTransport transport = ApacheHttpClient5TransportBuilder.builder(HttpHost.create(distantUrl))
+                .build()) {
+            OpenSearchClient client = new OpenSearchClient(transport)
+                    .withTransportOptions(TransportOptions.builder()
+                            .addHeader("X-Tidemark-Min-Watermark", "1000000000")
+                            .build());
+
+            assertThatExceptionOfType(OpenSearchException.class)
+                    .isThrownBy(() -> client.search(search -> search.index("absent"), Object.class))
+                    .satisfies(failure -> assertThat(failure.status()).isEqualTo(412));
+        }
     }
 
     @Test

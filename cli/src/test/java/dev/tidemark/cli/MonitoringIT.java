@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestResponse;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** Checks the metrics, the logs and the status page of two regions, during a rebuild that awaits its cutover. */
+/** Checks the metrics, the logs and the status page of two regions with TLS and keys, during a rebuild that awaits its cutover. */
 class MonitoringIT {
     private static final String REMOTE = "us-west";
     private static final String MARKUP = "<img src=x onerror=\"document.title='injected'\"><script>alert(1)</script>";
@@ -33,7 +35,8 @@ class MonitoringIT {
     @BeforeAll
     static void startCluster() throws IOException {
         cluster = TestCluster.start(
-                "monitoring", LocalClusterSpec.builder().regionCount(2).setting("stale_after", "8s"));
+                "monitoring",
+                LocalClusterSpec.builder().regionCount(2).enableSecurity().setting("stale_after", "8s"));
         cluster.createIndex("listings", """
                 {"settings": {"number_of_shards": 1}, "mappings": {"properties": {"title": {"type": "text"}}}}""");
         cluster.execute(HOME, "PUT", "/listings/_doc/1", "{\"title\": \"pine chair\"}");
@@ -118,13 +121,18 @@ class MonitoringIT {
                 .startsWith("default-src 'none'")
                 .doesNotContain("unsafe");
         try (Browser browser = new Browser(TestCluster.createEmptyDirectory("monitoring-browser"))) {
-            browser.openPage(cluster.getProcesses()
-                            .getEndpoints()
-                            .getRegion(HOME)
-                            .gateways()
-                            .getFirst() + "/_ui");
+            URI gateway = cluster.getProcesses()
+                    .getEndpoints()
+                    .getRegion(HOME)
+                    .gateways()
+                    .getFirst();
+            String readKey = Credentials.readApiKey(
+                    new SecurityDirectory(cluster.getProcesses().getDirectory()).getApiKeyFile("read"));
+            // The browser answers the Basic challenge with these credentials, as it does with those of its prompt.
+            browser.openPage(
+                    "https://operator:" + RestRequest.encodeSegment(readKey) + "@" + gateway.getAuthority() + "/_ui");
 
-            browser.waitForText("#tree", "us-east (home)", REMOTE, "bit/s");
+            browser.waitForText("#tree", HOME, "home", REMOTE, "bit/s");
             browser.waitForText("#regions tr:last-child", REMOTE, "live", "listings:\u00a01");
             browser.waitForText("#rebuilds", "generation 2", "ready", "2 / 2");
             waitFor("a line with two points for each region")

@@ -3,7 +3,6 @@ package dev.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestTarget;
@@ -33,11 +32,12 @@ final class TestCluster implements AutoCloseable {
     static final Duration MAX_LAG = Duration.ofSeconds(Runtime.getRuntime().availableProcessors() > 4 ? 3 : 15);
 
     private final LocalCluster processes;
-    private final RestClient client = new RestClient(1, Credentials.NONE);
+    private final RestClient client;
     private final Map<String, RestTarget> targetsByRegion = Collections.synchronizedMap(new LinkedHashMap<>());
 
     private TestCluster(LocalCluster processes) {
         this.processes = processes;
+        client = new RestClient(1, LocalCluster.loadCredentials(processes.getDirectory()));
         refreshTargets();
     }
 

@@ -16,6 +16,9 @@ final class RegionStateLogger {
     /** The lag must fall this far before a region is current again, so that a lag near the limit logs once. */
     private static final long MAX_RECOVERED_LAG_MS = 2_000;
 
+    /** A node that misses one heartbeat is unavailable for a report or two, which is not logged. */
+    private static final int MIN_STABLE_REPORT_COUNT = 10;
+
     private enum Freshness {
         UNKNOWN,
         CURRENT,
@@ -25,7 +28,9 @@ final class RegionStateLogger {
 
     private final long staleAfterMs;
     private Freshness freshness = Freshness.UNKNOWN;
-    private List<String> unavailableNodes = List.of();
+    private List<String> reportedNodes = List.of();
+    private List<String> loggedNodes = List.of();
+    private int stableReportCount;
 
     RegionStateLogger(Duration staleAfter) {
         staleAfterMs = staleAfter.toMillis();
@@ -43,13 +48,19 @@ final class RegionStateLogger {
                             status.point().seqNo(),
                             status.lagMs());
         }
-        // While the region starts, every node is recovering.
-        if (freshness != Freshness.UNKNOWN && !status.unavailableNodes().equals(unavailableNodes)) {
-            unavailableNodes = status.unavailableNodes();
-            if (unavailableNodes.isEmpty()) {
+        logUnavailableNodes(status);
+    }
+
+    private void logUnavailableNodes(RegionStatus status) {
+        List<String> nodes = status.unavailableNodes();
+        stableReportCount = nodes.equals(reportedNodes) ? Math.min(stableReportCount + 1, MIN_STABLE_REPORT_COUNT) : 1;
+        reportedNodes = nodes;
+        if (stableReportCount == MIN_STABLE_REPORT_COUNT && !nodes.equals(loggedNodes)) {
+            loggedNodes = nodes;
+            if (nodes.isEmpty()) {
                 LOG.info("Every node of region [{}] is available", status.region());
             } else {
-                LOG.warn("Nodes {} of region [{}] are down or recovering", unavailableNodes, status.region());
+                LOG.warn("Nodes {} of region [{}] are down or recovering", nodes, status.region());
             }
         }
     }

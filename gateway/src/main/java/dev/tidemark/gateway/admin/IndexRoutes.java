@@ -64,9 +64,12 @@ public final class IndexRoutes {
                 createDescribeRoute("GET /_all", aliases.andThen(mappings).andThen(settings)),
                 createDescribeRoute("GET /_mapping", mappings),
                 createDescribeRoute("GET /_settings", settings),
+                createDescribeRoute("GET /_all/_mapping", mappings),
+                createDescribeRoute("GET /_all/_settings", settings),
                 Route.of("PUT|POST /{index}/_mapping", Access.ADMIN, TIMEOUT_PARAMETERS, IndexRoutes::refuseChange)
                         .withBody(),
                 Route.of("POST|GET /{index}/_refresh", Access.READ, Set.of("timeout"), this::refreshIndexes),
+                Route.of("POST|GET /_all/_refresh", Access.READ, Set.of("timeout"), this::refreshIndexes),
                 Route.of("POST|GET /_refresh", Access.READ, Set.of("timeout"), this::refreshIndexes));
     }
 

@@ -37,7 +37,7 @@ public final class ReadRoutes {
 
     public List<Route> listRoutes() {
         List<Route> routes = new ArrayList<>();
-        for (String prefix : List.of("GET|POST /{index}/", "GET|POST /")) {
+        for (String prefix : List.of("GET|POST /{index}/", "GET|POST /", "GET|POST /_all/")) {
             routes.add(createBodyRoute(prefix + "_search", operations::search));
             routes.add(createBodyRoute(prefix + "_count", operations::count));
             routes.add(createBodyRoute(prefix + "_mget", operations::multiGet));

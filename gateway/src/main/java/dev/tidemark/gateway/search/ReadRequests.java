@@ -121,6 +121,10 @@ final class ReadRequests {
         }
         body.listStrings("ids").forEach(id -> items.add(createItem(defaultIndex, id, defaultFilter)));
         body.rejectUnreadKeys();
+        if (items.isEmpty()) {
+            throw new ApiException(
+                    400, "action_request_validation_exception", "Validation Failed: 1: no documents to get;");
+        }
         checkItemCount(items, MAX_DOCUMENT_COUNT, "documents");
         return items;
     }
@@ -128,7 +132,9 @@ final class ReadRequests {
     private static Item createItem(@Nullable String indexName, @Nullable String id, SourceFilter filter) {
         if (indexName == null || id == null) {
             throw new ApiException(
-                    400, "action_request_validation_exception", "each document of _mget needs [_index] and [_id]");
+                    400,
+                    "action_request_validation_exception",
+                    "Validation Failed: 1: " + (id == null ? "id" : "index") + " is missing for a document of _mget;");
         }
         return new Item(indexName, id, filter);
     }

@@ -136,8 +136,11 @@ final class WriteItemBuilder {
     }
 
     private void checkId(Limits limits) {
-        if (id == null || id.isEmpty()) {
-            throw createValidationError(id == null ? "id is missing" : "if _id is specified it must not be empty");
+        if (id == null) {
+            throw createValidationError("id is missing");
+        }
+        if (id.isEmpty()) {
+            throw ApiException.illegalArgument("if _id is specified it must not be empty");
         }
         if (!UnicodeUtil.validUTF16String(id)) {
             throw createValidationError("id contains an unpaired surrogate");

@@ -19,6 +19,7 @@ const HISTORY_MS = 600_000;
 const PROMISED_LAG_MS = 3_000;
 const RATE_SAMPLE_COUNT = 5;
 const IDLE_INDEXES_PER_POLL = 4;
+const MAX_PREVIEW_LENGTH = 60;
 const SERIES_COLOR_COUNT = 8;
 
 /** @type {Sample[]} */
@@ -82,7 +83,8 @@ const getMessage = (error) => (error instanceof Error ? error.message : String(e
 function formatDuration(durationMs) {
   if (durationMs === null) return 'unknown';
   if (durationMs < 1_000) return `${Math.round(durationMs)} ms`;
-  const [unitMs, unit] = durationMs < 120_000 ? [1_000, 's'] : durationMs < 7_200_000 ? [60_000, 'min'] : [3_600_000, 'h'];
+  const [unitMs, unit] =
+    durationMs < 120_000 ? [1_000, 's'] : durationMs < 7_200_000 ? [60_000, 'min'] : [3_600_000, 'h'];
   return `${Number((durationMs / unitMs).toFixed(durationMs < 10 * unitMs ? 1 : 0))} ${unit}`;
 }
 
@@ -162,27 +164,28 @@ function computeTreeLayout({ home, regions }) {
 
 /** @param {Replication} replication @returns {void} */
 function renderTree(replication) {
-  const [boxWidth, boxHeight, rowHeight, columnWidth] = [190, 54, 72, 480];
+  const [boxWidth, boxHeight, rowHeight, columnWidth] = [148, 54, 72, 280];
   const layout = computeTreeLayout(replication);
   const columnCount = Math.max(1, ...[...layout.values()].map(({ column }) => column));
   const rowCount = 1 + Math.max(...[...layout.values()].map(({ row }) => row));
-  const step = columnCount === 1 ? columnWidth : 0.75 * columnWidth;
-  const [width, height] = [columnCount * step + boxWidth + 30, Math.max(290, rowCount * rowHeight)];
+  const step = Math.max(columnWidth, 520 / columnCount);
+  const [width, height] = [columnCount * step + boxWidth + 4, Math.max(290, rowCount * rowHeight)];
   /** @param {number} row @returns {number} */
   const getY = (row) => height / 2 + (row - (rowCount - 1) / 2) * rowHeight;
   const shapes = [...layout].flatMap(([name, { column, row, parent }]) => {
     const { state, lag_ms: lagMs } = replication.regions[name] ?? { state: 'unreachable', lag_ms: null };
-    const [x, y] = [15 + column * step, getY(row)];
+    const [x, y] = [2 + column * step, getY(row)];
     const box = [
       createSvg('rect', { x, y: y - boxHeight / 2, width: boxWidth, height: boxHeight, rx: 9, class: state }),
       createSvg('circle', { cx: x + 18, cy: y - 9, r: 5, class: getSeriesClass(name) }),
-      createSvg('text', { x: x + 30, y: y - 4, class: 'name' }, name === replication.home ? `${name} (home)` : name),
+      createSvg('text', { x: x + 30, y: y - 4, class: 'name' }, name),
+      createSvg('text', { x: x + 13, y: y - 34, class: 'muted' }, name === replication.home ? 'home' : ''),
       createSvg('text', { x: x + 13, y: y + 16, class: state }, state),
-      createSvg('text', { x: x + boxWidth - 12, y: y + 16, class: 'end muted' }, formatDuration(lagMs)),
+      createSvg('text', { x: x + boxWidth - 12, y: y + 16, class: 'end muted' }, state === 'unreachable' ? '' : formatDuration(lagMs)),
     ];
     const source = layout.get(parent ?? '');
     if (!source) return box;
-    const [startX, startY, bendX] = [x - step + boxWidth, getY(source.row), x - 120];
+    const [startX, startY, bendX] = [x - step + boxWidth, getY(source.row), x - 108];
     const middleX = (startX + bendX) / 2;
     const d = `M${startX},${startY} C${middleX},${startY} ${middleX},${y} ${bendX},${y} H${x}`;
     return [
@@ -201,14 +204,15 @@ function renderLagChart() {
   const [left, right, top, bottom] = [58, 680, 12, 262];
   const endMs = samples[samples.length - 1].timeMs;
   const spanMs = [20_000, 60_000, 120_000].find((span) => span >= endMs - samples[0].timeMs) ?? HISTORY_MS;
-  const lags = samples.flatMap(({ replication }) => Object.values(replication.regions).map((r) => r.lag_ms ?? 0));
+  const lags = samples.flatMap(({ replication }) => Object.values(replication.regions).map((r) => r.lag_ms ?? 100));
+  const minLagMs = lags.some((lagMs) => lagMs < 100) ? 10 : 100;
   const maxLagMs = lags.reduce((maximum, lagMs) => Math.max(maximum, lagMs), 10_000);
   /** @param {number} timeMs @returns {number} */
   const getX = (timeMs) => right - ((endMs - timeMs) / spanMs) * (right - left);
   /** @param {number} lagMs @returns {number} */
-  const getY = (lagMs) => bottom - (Math.log(Math.max(lagMs, 10) / 10) / Math.log(maxLagMs / 10)) * (bottom - top);
-  const lagAxis = [10, 100, 1_000, PROMISED_LAG_MS, 10_000, 60_000, 600_000, 7_200_000]
-    .filter((lagMs) => lagMs <= maxLagMs)
+  const getY = (lagMs) => bottom - (Math.log(Math.max(lagMs / minLagMs, 1)) / Math.log(maxLagMs / minLagMs)) * (bottom - top);
+  const lagAxis = [10, 100, 300, 1_000, PROMISED_LAG_MS, 10_000, 60_000, 600_000, 7_200_000]
+    .filter((lagMs) => lagMs >= minLagMs && lagMs <= maxLagMs)
     .flatMap((lagMs) => [
       createSvg('path', { d: `M${left},${getY(lagMs)} H${right}`, class: lagMs === PROMISED_LAG_MS ? 'limit' : 'grid' }),
       createSvg('text', { x: left - 8, y: getY(lagMs) + 4, class: 'end muted' }, formatDuration(lagMs)),
@@ -300,7 +304,9 @@ async function pollCluster(pollCount) {
     const [replication, health] = await Promise.all([fetchJson('_replication'), fetchJson('_cluster/health')]);
     const timeMs = performance.now();
     samples = [...samples.filter((sample) => timeMs - sample.timeMs <= HISTORY_MS), { timeMs, replication }];
-    knownRegions.push(...new Set([replication.home, ...Object.keys(replication.regions)].filter((name) => !knownRegions.includes(name))));
+    for (const name of [replication.home, ...Object.keys(replication.regions)]) {
+      if (!knownRegions.includes(name)) knownRegions.push(name);
+    }
     const indexes = [...new Set(Object.values(replication.regions).flatMap((r) => Object.keys(r.generations)))].sort();
     const selectedIndex = indexSelect.value;
     updateChildren('index', indexes.map((index) => new Option(index, index)));
@@ -335,10 +341,16 @@ async function createSearchBody(index, text) {
   return JSON.stringify({ query: { multi_match: { query: text, fields } } });
 }
 
+/** @param {unknown} value @returns {string} */
+function formatPreview(value) {
+  const text = typeof value === 'string' ? value : JSON.stringify(value);
+  return text.length > MAX_PREVIEW_LENGTH ? `${text.slice(0, MAX_PREVIEW_LENGTH).toWellFormed()}…` : text;
+}
+
 /** @param {Hit} hit @returns {HTMLElement} */
 function createHitRow({ _id: id, _source: source = {} }) {
   const fields = Object.entries(source).map(([name, value]) =>
-    createHtml('span', '', createHtml('span', 'muted', `${name} `), typeof value === 'string' ? value : JSON.stringify(value)));
+    createHtml('span', '', createHtml('span', 'muted', `${name} `), formatPreview(value)));
   return createHtml('details', '',
     createHtml('summary', '', createHtml('b', '', id), ...fields),
     createHtml('pre', '', JSON.stringify(source, null, 2)));

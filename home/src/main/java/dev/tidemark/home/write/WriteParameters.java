@@ -29,7 +29,7 @@ final class WriteParameters {
         if (external) {
             require(
                     type != WriteOperation.Type.CREATE,
-                    "create operations only support internal versioning, use index instead");
+                    "create operations only support internal versioning. use index instead");
             require(type != WriteOperation.Type.UPDATE, "update operations only support internal versioning");
             require(version != null && version >= 0, "an external version_type requires a non-negative version");
             require(ifSeqNo == null, "compare and write operations can not use versioning");
