@@ -11,6 +11,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.home.HomeSettings;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -122,6 +123,19 @@ public final class MembershipEditor {
                 : generation);
     }
 
+    /** Returns {@code next}, unless its balanced placement would raise the replicas of a node beyond {@code maxCount}. */
+    public Catalog checkReplicasPerNode(Catalog next, int maxCount) {
+        for (String region : next.topology().listRegions()) {
+            int count = computeReplicasPerNode(next, region);
+            if (count > maxCount && count > computeReplicasPerNode(catalog, region)) {
+                throw ApiException.illegalArgument("each index node of region [" + region + "] would hold up to "
+                        + count + " replicas, more than [" + HomeSettings.MAX_REPLICAS_PER_NODE.key() + "] of "
+                        + maxCount);
+            }
+        }
+        return next;
+    }
+
     /** Ends the replacement that the voting set {@code version} began, which allows the region's next one. */
     public Catalog admitRelay(String region, long version) {
         VotingSet current = topology.getVotingSet(region);
@@ -160,6 +174,16 @@ public final class MembershipEditor {
                                 index.activeGenerations(),
                                 index.rebuild()))
                         .toList());
+    }
+
+    private int computeReplicasPerNode(Catalog source, String region) {
+        int nodeCount = source.topology().listActiveNodes(region, Role.INDEX).size();
+        int replicaCount = source.indexes().stream()
+                .flatMap(index -> ShardBalancer.listGenerations(index, region).stream())
+                .map(Generation::layout)
+                .mapToInt(layout -> layout.shardCount() * ShardBalancer.countCopies(editor, region, layout, nodeCount))
+                .sum();
+        return Math.ceilDiv(replicaCount, Math.max(1, nodeCount));
     }
 
     private NodeState getState(String node) {

@@ -76,14 +76,12 @@ public record RegionReconciler(CatalogEditor editor, RegionStatus status) {
 
     /**
      * A replacement counts as the loss of one register, so it needs the other two at their floors and no other
-     * replacement in progress. The exception is two voters that are both down and draining: the region then has no read
+     * replacement in progress, except that a joining relay may itself be replaced. The exception is two voters that are both down and draining: the region then has no read
      * point, and the replacement waits for an operator's override.
      */
     private Optional<VotingSet> planRelayReplacement() {
         VotingSet current = getTopology().getVotingSet(status.region());
-        if (current.joiningRelay() != null) {
-            return Optional.empty();
-        }
+
         List<String> voters = current.listRelays();
         List<String> activeRelays = getTopology().listActiveNodes(status.region(), Role.RELAY);
         List<String> downVoters =
@@ -93,7 +91,8 @@ public record RegionReconciler(CatalogEditor editor, RegionStatus status) {
         }
         return (downVoters.isEmpty() ? voters : downVoters)
                 .stream()
-                        .filter(relay -> !activeRelays.contains(relay))
+                        .filter(relay -> !activeRelays.contains(relay)
+                                && (current.joiningRelay() == null || relay.equals(current.joiningRelay())))
                         .findFirst()
                         .flatMap(oldRelay -> activeRelays.stream()
                                 .filter(relay -> !voters.contains(relay) && isAvailable(relay))

@@ -5,6 +5,7 @@ import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
 import java.util.ArrayList;
@@ -65,6 +66,11 @@ final class ShardBalancer {
         return active.number() == target.number() ? List.of(active) : List.of(active, target);
     }
 
+    /** Returns the copies that each shard has in a region of {@code nodeCount} active index nodes. */
+    static int countCopies(CatalogEditor editor, String region, Layout layout, int nodeCount) {
+        return Math.min(editor.replicaCountsByRegion().getOrDefault(region, layout.replicaCount()) + 1, nodeCount);
+    }
+
     /** Drains and replica counts come first. Balancing waits for a rebuild, whose cutover changes the loads. */
     Catalog planChanges() {
         for (Placement placement : placementsByBeginSeqNo.values()) {
@@ -94,11 +100,8 @@ final class ShardBalancer {
                 remainingMoveCount -= isRecovering(node, shard) ? 1 : 0;
             }
         }
-        int replicaCount = editor.replicaCountsByRegion()
-                .getOrDefault(status.region(), generation.layout().replicaCount());
-        placementsByBeginSeqNo.put(
-                generation.beginSeqNo(),
-                new Placement(shards, nodesByShard, Math.min(replicaCount + 1, activeNodes.size())));
+        int copyCount = countCopies(editor, status.region(), generation.layout(), activeNodes.size());
+        placementsByBeginSeqNo.put(generation.beginSeqNo(), new Placement(shards, nodesByShard, copyCount));
     }
 
     private void repairShard(Placement placement, ShardId shard) {

@@ -5,6 +5,7 @@ import dev.tidemark.channel.uplink.RegionReport;
 import dev.tidemark.channel.uplink.RelayAdmission;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.home.HomeSettings;
 import dev.tidemark.home.api.AbortRebuildRequest;
 import dev.tidemark.home.api.AddNodesRequest;
 import dev.tidemark.home.api.AllowCutoverRequest;
@@ -143,7 +144,11 @@ public final class LeaderService {
 
     private <Q extends Request<CatalogResponse>> void registerMembershipChange(
             Class<Q> type, BiFunction<MembershipEditor, Q, Catalog> change) {
-        registerChange(type, (editor, request) -> change.apply(new MembershipEditor(editor), request));
+        int maxReplicaCount = context.settings().get(HomeSettings.MAX_REPLICAS_PER_NODE);
+        registerChange(type, (editor, request) -> {
+            MembershipEditor membership = new MembershipEditor(editor);
+            return membership.checkReplicasPerNode(change.apply(membership, request), maxReplicaCount);
+        });
     }
 
     private <Q extends Request<CatalogResponse>> void registerChange(

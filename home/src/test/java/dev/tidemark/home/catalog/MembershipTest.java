@@ -111,6 +111,19 @@ class MembershipTest {
     }
 
     @Test
+    void replacesAJoiningRelayThatHasDied() {
+        addNode("eu-4", "eu", Role.RELAY);
+        addNode("eu-5", "eu", Role.RELAY);
+        change(editor -> editor.drainNode("eu-1"));
+        assertThat(reconcileOnce()).isTrue();
+        downNodes.add("eu-4");
+        change(editor -> editor.drainNode("eu-4"));
+
+        assertThat(reconcileOnce()).isTrue();
+        assertThat(catalog.topology().listVotingRelays("eu")).containsExactly("eu-5", "eu-2", "eu-3");
+    }
+
+    @Test
     void keepsTheLastGatewayThatIsUp() {
         addNode("eu-4", "eu", Role.GATEWAY);
         downNodes.addAll(List.of("eu-1", "eu-2", "eu-3"));
@@ -155,6 +168,15 @@ class MembershipTest {
         NodeSpec node = new NodeSpec("eu-4", "eu", List.of(Role.GATEWAY), "host", 1, 0, 1, Map.of());
         assertThatThrownBy(() -> change(editor -> editor.addNodes(List.of(node))))
                 .hasMessageContaining("address [host:1] is already used");
+    }
+
+    @Test
+    void refusesAChangeThatOverloadsTheIndexNodes() {
+        createIndex("items", 6, 0);
+        change(editor -> editor.checkReplicasPerNode(editor.setReplicaCount("items", 1), 4));
+
+        assertThatThrownBy(() -> change(editor -> editor.checkReplicasPerNode(editor.setReplicaCount("items", 2), 4)))
+                .hasMessageContaining("would hold up to 6 replicas");
     }
 
     private void reconcileFully() {
