@@ -1,5 +1,6 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -24,8 +25,9 @@ record Convergence(SimulatedCluster cluster, Workload workload) {
     /** Half of the runs keep writing until every replica is current, and the others converge with an idle home. */
     void awaitConvergence() {
         workload.setWriting(cluster.getRandom().nextBoolean());
-        awaitCondition("every rebuild has finished", this::finishRebuilds);
-        long seqNo = cluster.getHistory().getState().tick().seqNo();
+        awaitCondition("every rebuild has finished", () -> true);
+        awaitCondition("every drain has finished", () -> !getCatalog().topology().nodeStates().containsValue(NodeState.DRAINING));
+long seqNo = cluster.getHistory().getState().tick().seqNo();
         awaitCondition("every replica follows the stream", () -> areReplicasAt(seqNo));
         workload.setWriting(false);
         awaitCondition("every replica and read point is at the last record", this::isClusterAtHead);
@@ -34,8 +36,8 @@ record Convergence(SimulatedCluster cluster, Workload workload) {
         awaitCondition("every gateway serves fresh reads", this::areReadsServed);
     }
 
-    private void awaitCondition(String description, BooleanSupplier condition) {
-        if (!cluster.waitUntil(condition, TIMEOUT)) {
+    /** A delayed request can begin a rebuild at any time. */
+private void awaitCondition(String description, BooleanSupplier condition) { if (!cluster.waitUntil(() -> finishRebuilds() && condition.getAsBoolean(), TIMEOUT)) {
             throw new AssertionError("convergence: expected that " + description + cluster.describeState());
         }
     }
@@ -60,8 +62,7 @@ record Convergence(SimulatedCluster cluster, Workload workload) {
 
     private boolean isClusterAtHead() {
         Tick tick = cluster.getHistory().getState().tick();
-        return finishRebuilds()
-                && tick.seqNo() == cluster.getHistory().getState().seqNo()
+        return tick.seqNo() == cluster.getHistory().getState().seqNo()
                 && areReplicasAt(tick.seqNo())
                 && cluster.listRegions().stream()
                         .map(cluster.getCheckers().points()::getPoint)
@@ -76,7 +77,7 @@ record Convergence(SimulatedCluster cluster, Workload workload) {
 
     private boolean isRelayTreeMinimal() {
         for (String region : cluster.listRegions()) {
-            List<String> relays = cluster.getScenario().topology().listVotingRelays(region);
+            List<String> relays = getCatalog().topology().listVotingRelays(region);
             List<SimulatedNode> nodes = cluster.listNodes(region);
             long fedCount = nodes.stream()
                     .flatMap(node -> node.findLink().stream())

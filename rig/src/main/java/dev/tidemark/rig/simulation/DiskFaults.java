@@ -1,5 +1,9 @@
 package dev.tidemark.rig.simulation;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.HashSet;
 import dev.tidemark.core.config.Role;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,6 +23,7 @@ final class DiskFaults {
     private final RandomGenerator random;
     private final Map<String, NodeDisks> backups = new HashMap<>();
     private final Map<String, RegisterLoss> registerLosses = new HashMap<>();
+    private final Set<String> reservedRegions = new HashSet<>();
 
     DiskFaults(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -63,18 +68,31 @@ final class DiskFaults {
         }
     }
 
+    /** Allows no further loss of a register in {@code region}, if none is pending. A replacement counts as one. */
+    boolean tryReserveRegion(String region) {
+        return listPendingLosses(region, "").isEmpty() && reservedRegions.add(region);
+    }
+
+    private List<RegisterLoss> listPendingLosses(String region, String excludedNode) {
+        List<RegisterLoss> losses = new ArrayList<>();
+        for (SimulatedNode node : cluster.listNodes(region)) {
+            String name = node.getSpec().name();
+            if (!node.getProcess().isKilled() && cluster.getCheckers().restart().isRecovered(name)) {
+                registerLosses.remove(name);
+            }
+            if (registerLosses.containsKey(name) && !name.equals(excludedNode)) {
+                losses.add(registerLosses.get(name));
+            }
+        }
+        return losses;
+    }
+
     private boolean tryLoseRegister(SimulatedNode node, RegisterLoss loss) {
         if (node.getSpec().hasRole(Role.RELAY)) {
-            for (SimulatedNode other : cluster.listNodes(node.getSpec().region())) {
-                String name = other.getSpec().name();
-                if (!other.getProcess().isKilled()
-                        && cluster.getCheckers().restart().isRecovered(name)) {
-                    registerLosses.remove(name);
-                }
-                RegisterLoss otherLoss = other.equals(node) ? null : registerLosses.get(name);
-                if (otherLoss != null && (otherLoss == RegisterLoss.OLD || loss == RegisterLoss.OLD)) {
-                    return false;
-                }
+            String region = node.getSpec().region();
+            List<RegisterLoss> others = listPendingLosses(region, node.getSpec().name());
+            if (reservedRegions.contains(region) || others.contains(RegisterLoss.OLD) || (loss == RegisterLoss.OLD && !others.isEmpty())) {
+                return false;
             }
             // A corrupt file may not be the register's, so an old register stays old.
             registerLosses.merge(

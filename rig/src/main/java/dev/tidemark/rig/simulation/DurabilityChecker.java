@@ -44,7 +44,7 @@ final class DurabilityChecker extends Checker {
     }
 
     void checkPoint(String region, Tick point) {
-        long syncedCount = topology.listVotingRelays(region).stream()
+        long syncedCount = topology.listNodes(region, Role.RELAY).stream() .filter(relay -> history.hasBeenVoter(region, relay))
                 .filter(relay -> highestSyncedSeqNos.getOrDefault(relay, 0L) >= point.seqNo())
                 .count();
         if (syncedCount < 2) {
@@ -73,18 +73,14 @@ final class DurabilityChecker extends Checker {
         }
     }
 
-    /** Returns whether the point places the shard on other nodes only, and another node has held a tick up to it. */
+    /** Returns whether the point places the shard elsewhere, and a node that it has moved to has held a tick up to it. */
     private boolean hasMoved(ReplicaId replica, String region) {
-        ShardId shard = replica.shard();
         long pointSeqNo = getPointSeqNo(replica);
-        return history.getCatalogAt(pointSeqNo).findIndex(shard.indexId()).stream()
-                        .noneMatch(index -> index.getActiveGeneration(region)
-                                .listReplicaNodes(region, shard.shardNumber())
-                                .contains(replica.node()))
-                && topology.listNodes(region, Role.INDEX).stream()
+        return !history.listHolders(region, replica.shard(), pointSeqNo).contains(replica.node())
+                && history.listCatalogSeqNosFrom(pointSeqNo).stream()
+                        .flatMap(seqNo -> history.listHolders(region, replica.shard(), seqNo).stream())
                         .anyMatch(node -> !node.equals(replica.node())
-                                && firstHeldSeqNos.getOrDefault(new ReplicaId(node, shard), Long.MAX_VALUE)
-                                        <= pointSeqNo);
+                                && firstHeldSeqNos.getOrDefault(new ReplicaId(node, replica.shard()), Long.MAX_VALUE) <= pointSeqNo);
     }
 
     private long getPointSeqNo(ReplicaId replica) {

@@ -22,6 +22,7 @@ final class FaultInjector {
     private final DiskFaults diskFaults;
     private final List<Runnable> undoActions = new ArrayList<>();
     private boolean isolatedPowerLossInjected;
+private boolean relayReplaced;
 
     FaultInjector(SimulatedCluster cluster, Workload workload) {
         this.cluster = cluster;
@@ -40,8 +41,8 @@ final class FaultInjector {
             cluster.getSimulation().runFor(Duration.ofNanos(drawNanos(MAX_FAULT_GAP_MS)));
         }
         endFaults();
-        if (random.nextBoolean()) {
-            new LastingFault(cluster, workload, partitions).awaitProgress();
+        // A replacement counts as a fault until it has finished.
+if (random.nextBoolean() && !relayReplaced) { new LastingFault(cluster, workload, partitions).awaitProgress();
         }
     }
 
@@ -70,7 +71,9 @@ final class FaultInjector {
             case HOME_REBUILD -> beginRebuild("home");
             case LOCAL_REBUILD -> beginRebuild("local");
             case ABORTED_REBUILD -> abortRebuild(beginRebuild("auto"));
-            case INDEX_RECREATION -> recreateIndex(Scenario.selectElement(random, Workload.INDEX_NAMES));
+            case REPLICA_COUNT_CHANGE -> workload.setReplicaCount(workload.selectIndexName(), random.nextInt(3));
+case RELAY_REPLACEMENT -> replaceRelay();
+case INDEX_RECREATION -> recreateIndex(Scenario.selectElement(random, Workload.INDEX_NAMES));
         }
         for (SimulatedNode member : region) {
             if (member.getProcess().isKilled()) {
@@ -125,7 +128,16 @@ final class FaultInjector {
         scheduleUndo(1, () -> workload.abortRebuild(indexName));
     }
 
-    private void recreateIndex(String indexName) {
+    private void replaceRelay() {
+for (SimulatedNode node : cluster.listNodes(Scenario.LEAF_REGION)) {
+ if (node.getSpec().name().equals(Scenario.LEAF_RELAY) && diskFaults.tryReserveRegion(Scenario.LEAF_REGION)) {
+  relayReplaced = true;
+  workload.drainNode(Scenario.selectElement(random, cluster.getScenario().topology().listVotingRelays(Scenario.LEAF_REGION)));
+ }
+}
+}
+
+private void recreateIndex(String indexName) {
         workload.deleteIndex(indexName);
         scheduleUndo(1, () -> workload.createIndex(indexName));
     }

@@ -28,6 +28,10 @@ enum FaultKind {
     HOME_REBUILD,
     LOCAL_REBUILD,
     ABORTED_REBUILD,
-    /** Creates an index, or deletes it and soon creates it again. */
+    /** Changes {@code number_of_replicas}, after which home adds, drops and moves replicas. */
+REPLICA_COUNT_CHANGE,
+/** Drains a voting relay, so that a leaf relay replaces it, in a scenario that has one. */
+RELAY_REPLACEMENT,
+/** Creates an index, or deletes it and soon creates it again. */
     INDEX_RECREATION
 }

@@ -74,7 +74,8 @@ final class LastingFault {
         List<String> regions = cluster.listRegions().stream()
                 .filter(region -> !listUnaffectedNodes(region).isEmpty())
                 .toList();
-        if (!cluster.waitUntil(() -> areRegionsCurrent(regions), Convergence.TIMEOUT)) {
+        long faultSeqNo = cluster.getHistory().getState().seqNo();
+if (!cluster.waitUntil(() -> areRegionsCurrent(regions, faultSeqNo), Convergence.TIMEOUT)) {
             throw createFailure("a region is not current");
         }
         List<IndexMetadata> indexes = listIndexes();
@@ -148,9 +149,10 @@ final class LastingFault {
         return cluster.getHistory().getState().catalog().indexes();
     }
 
-    private boolean areRegionsCurrent(List<String> regions) {
+    /** Only a record that was committed during the fault shows that the stream flows. */
+private boolean areRegionsCurrent(List<String> regions, long faultSeqNo) {
         List<IndexMetadata> indexes = listIndexes();
-        return regions.stream().allMatch(this::isCurrent) && indexes.equals(listIndexes());
+        return (indexes.isEmpty() || cluster.getHistory().getState().seqNo() > faultSeqNo) && regions.stream().allMatch(this::isCurrent) && indexes.equals(listIndexes());
     }
 
     private boolean isCurrent(String region) {

@@ -16,7 +16,10 @@ import java.util.random.RandomGenerator;
  * combinations of a few kinds are explored in depth.
  */
 record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds) {
-    private static final List<String> REGIONS = List.of("home", "eu", "ap");
+    static final String LEAF_REGION = "eu";
+static final String LEAF_RELAY = "eu-leaf";
+
+private static final List<String> REGIONS = List.of("home", LEAF_REGION, "ap");
     private static final int NODES_PER_ROLE = 3;
 
     static Scenario createFromSeed(long seed) {
@@ -25,8 +28,8 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
         for (String region : REGIONS.subList(0, random.nextInt(4) == 0 ? 3 : 2)) {
             addRegion(nodes, region, random.nextInt(3) == 0);
         }
-        if (random.nextInt(6) == 0) {
-            nodes.add(new NodeSpec("eu-leaf", "eu", List.of(Role.RELAY), "", 0, 0, 0, Map.of()));
+        if (random.nextInt(3) == 0) {
+            nodes.add(new NodeSpec(LEAF_RELAY, LEAF_REGION, List.of(Role.RELAY), "", 0, 0, 0, Map.of()));
         }
         Map<String, String> settings = new TreeMap<>();
         settings.put("timer_scale", selectElement(random, List.of("1", "2", "2", "2", "3")));

@@ -1,5 +1,7 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.home.api.SetReplicaCountRequest;
+import dev.tidemark.home.api.DrainNodeRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.record.DocumentRecord;
@@ -80,7 +82,11 @@ final class Workload {
         callHome(new BeginRebuildRequest(name, body.getBytes(UTF_8)));
     }
 
-    void abortRebuild(String name) {
+    void setReplicaCount(String name, int replicaCount) { callHome(new SetReplicaCountRequest(name, replicaCount)); }
+
+void drainNode(String node) { callHome(new DrainNodeRequest(node, true)); }
+
+void abortRebuild(String name) {
         callHome(new AbortRebuildRequest(name));
     }
 
