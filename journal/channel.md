@@ -61,7 +61,6 @@ the simulated heartbeat notices a pause at once, so real failover adds the trans
   7.8 Mbit/s for a 6.7 Mbit/s stream. The reorder window now widens when a retransmission proves needless.
 
 ## Known limits
-- A relay that reaches only a log node that is itself cut off from the others does not look for a detour.
 - A hole is repaired into the segment before it, which can exceed the usual segment size.
 - A segment's age restarts with the process, because no wall clock is trusted. The byte limit is unaffected.
 - Corruption in an old segment is found when it is read; nothing scrubs the files.

@@ -1,6 +1,5 @@
 package dev.tidemark.rig.simulation;
 
-import java.util.Set;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -82,15 +82,24 @@ final class CommittedHistory {
     }
 
     boolean hasBeenVoter(String region, String relay) {
-return catalogs.values().stream().anyMatch(catalog -> catalog.topology().listVotingRelays(region).contains(relay)); }
+        return catalogs.values().stream()
+                .anyMatch(catalog -> catalog.topology().listVotingRelays(region).contains(relay));
+    }
 
-/** Returns the positions of the catalog at {@code seqNo} and of every later one. */
-Set<Long> listCatalogSeqNosFrom(long seqNo) { return catalogs.tailMap(catalogs.floorKey(seqNo)).keySet(); }
+    /** Returns the positions of the catalog at {@code seqNo} and of every later one. */
+    Set<Long> listCatalogSeqNosFrom(long seqNo) {
+        return catalogs.tailMap(catalogs.floorKey(seqNo)).keySet();
+    }
 
-List<String> listHolders(String region, ShardId shard, long seqNo) {
-return getCatalogAt(seqNo).findIndex(shard.indexId()).flatMap(index -> index.findGeneration(shard.generation())).map(generation -> generation.listReplicaNodes(region, shard.shardNumber())).orElse(List.of()); }
+    List<String> listHolders(String region, ShardId shard, long seqNo) {
+        return getCatalogAt(seqNo)
+                .findIndex(shard.indexId())
+                .flatMap(index -> index.findGeneration(shard.generation()))
+                .map(generation -> generation.listReplicaNodes(region, shard.shardNumber()))
+                .orElse(List.of());
+    }
 
-/** Returns the shards that answer in {@code region} at {@code seqNo}. */
+    /** Returns the shards that answer in {@code region} at {@code seqNo}. */
     List<ShardId> listActiveShards(String region, long seqNo) {
         List<ShardId> shards = new ArrayList<>();
         for (IndexMetadata index : getCatalogAt(seqNo).indexes()) {

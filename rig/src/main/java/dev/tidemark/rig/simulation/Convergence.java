@@ -1,10 +1,10 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.core.config.NodeState;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
@@ -26,8 +26,10 @@ record Convergence(SimulatedCluster cluster, Workload workload) {
     void awaitConvergence() {
         workload.setWriting(cluster.getRandom().nextBoolean());
         awaitCondition("every rebuild has finished", () -> true);
-        awaitCondition("every drain has finished", () -> !getCatalog().topology().nodeStates().containsValue(NodeState.DRAINING));
-long seqNo = cluster.getHistory().getState().tick().seqNo();
+        awaitCondition(
+                "every drain has finished",
+                () -> !getCatalog().topology().nodeStates().containsValue(NodeState.DRAINING));
+        long seqNo = cluster.getHistory().getState().tick().seqNo();
         awaitCondition("every replica follows the stream", () -> areReplicasAt(seqNo));
         workload.setWriting(false);
         awaitCondition("every replica and read point is at the last record", this::isClusterAtHead);
@@ -37,7 +39,8 @@ long seqNo = cluster.getHistory().getState().tick().seqNo();
     }
 
     /** A delayed request can begin a rebuild at any time. */
-private void awaitCondition(String description, BooleanSupplier condition) { if (!cluster.waitUntil(() -> finishRebuilds() && condition.getAsBoolean(), TIMEOUT)) {
+    private void awaitCondition(String description, BooleanSupplier condition) {
+        if (!cluster.waitUntil(() -> finishRebuilds() && condition.getAsBoolean(), TIMEOUT)) {
             throw new AssertionError("convergence: expected that " + description + cluster.describeState());
         }
     }

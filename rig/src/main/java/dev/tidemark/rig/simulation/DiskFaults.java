@@ -1,12 +1,12 @@
 package dev.tidemark.rig.simulation;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.HashSet;
 import dev.tidemark.core.config.Role;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -91,7 +91,9 @@ final class DiskFaults {
         if (node.getSpec().hasRole(Role.RELAY)) {
             String region = node.getSpec().region();
             List<RegisterLoss> others = listPendingLosses(region, node.getSpec().name());
-            if (reservedRegions.contains(region) || others.contains(RegisterLoss.OLD) || (loss == RegisterLoss.OLD && !others.isEmpty())) {
+            if (reservedRegions.contains(region)
+                    || others.contains(RegisterLoss.OLD)
+                    || (loss == RegisterLoss.OLD && !others.isEmpty())) {
                 return false;
             }
             // A corrupt file may not be the register's, so an old register stays old.

@@ -44,7 +44,8 @@ final class DurabilityChecker extends Checker {
     }
 
     void checkPoint(String region, Tick point) {
-        long syncedCount = topology.listNodes(region, Role.RELAY).stream() .filter(relay -> history.hasBeenVoter(region, relay))
+        long syncedCount = topology.listNodes(region, Role.RELAY).stream()
+                .filter(relay -> history.hasBeenVoter(region, relay))
                 .filter(relay -> highestSyncedSeqNos.getOrDefault(relay, 0L) >= point.seqNo())
                 .count();
         if (syncedCount < 2) {
@@ -80,7 +81,8 @@ final class DurabilityChecker extends Checker {
                 && history.listCatalogSeqNosFrom(pointSeqNo).stream()
                         .flatMap(seqNo -> history.listHolders(region, replica.shard(), seqNo).stream())
                         .anyMatch(node -> !node.equals(replica.node())
-                                && firstHeldSeqNos.getOrDefault(new ReplicaId(node, replica.shard()), Long.MAX_VALUE) <= pointSeqNo);
+                                && firstHeldSeqNos.getOrDefault(new ReplicaId(node, replica.shard()), Long.MAX_VALUE)
+                                        <= pointSeqNo);
     }
 
     private long getPointSeqNo(ReplicaId replica) {

@@ -22,7 +22,7 @@ final class FaultInjector {
     private final DiskFaults diskFaults;
     private final List<Runnable> undoActions = new ArrayList<>();
     private boolean isolatedPowerLossInjected;
-private boolean relayReplaced;
+    private boolean relayReplaced;
 
     FaultInjector(SimulatedCluster cluster, Workload workload) {
         this.cluster = cluster;
@@ -42,7 +42,8 @@ private boolean relayReplaced;
         }
         endFaults();
         // A replacement counts as a fault until it has finished.
-if (random.nextBoolean() && !relayReplaced) { new LastingFault(cluster, workload, partitions).awaitProgress();
+        if (random.nextBoolean() && !relayReplaced) {
+            new LastingFault(cluster, workload, partitions).awaitProgress();
         }
     }
 
@@ -72,8 +73,8 @@ if (random.nextBoolean() && !relayReplaced) { new LastingFault(cluster, workload
             case LOCAL_REBUILD -> beginRebuild("local");
             case ABORTED_REBUILD -> abortRebuild(beginRebuild("auto"));
             case REPLICA_COUNT_CHANGE -> workload.setReplicaCount(workload.selectIndexName(), random.nextInt(3));
-case RELAY_REPLACEMENT -> replaceRelay();
-case INDEX_RECREATION -> recreateIndex(Scenario.selectElement(random, Workload.INDEX_NAMES));
+            case RELAY_REPLACEMENT -> replaceRelay();
+            case INDEX_RECREATION -> recreateIndex(Scenario.selectElement(random, Workload.INDEX_NAMES));
         }
         for (SimulatedNode member : region) {
             if (member.getProcess().isKilled()) {
@@ -129,15 +130,17 @@ case INDEX_RECREATION -> recreateIndex(Scenario.selectElement(random, Workload.I
     }
 
     private void replaceRelay() {
-for (SimulatedNode node : cluster.listNodes(Scenario.LEAF_REGION)) {
- if (node.getSpec().name().equals(Scenario.LEAF_RELAY) && diskFaults.tryReserveRegion(Scenario.LEAF_REGION)) {
-  relayReplaced = true;
-  workload.drainNode(Scenario.selectElement(random, cluster.getScenario().topology().listVotingRelays(Scenario.LEAF_REGION)));
- }
-}
-}
+        for (SimulatedNode node : cluster.listNodes(Scenario.LEAF_REGION)) {
+            if (node.getSpec().name().equals(Scenario.LEAF_RELAY)
+                    && diskFaults.tryReserveRegion(Scenario.LEAF_REGION)) {
+                relayReplaced = true;
+                workload.drainNode(Scenario.selectElement(
+                        random, cluster.getScenario().topology().listVotingRelays(Scenario.LEAF_REGION)));
+            }
+        }
+    }
 
-private void recreateIndex(String indexName) {
+    private void recreateIndex(String indexName) {
         workload.deleteIndex(indexName);
         scheduleUndo(1, () -> workload.createIndex(indexName));
     }

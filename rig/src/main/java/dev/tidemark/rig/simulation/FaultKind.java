@@ -29,9 +29,9 @@ enum FaultKind {
     LOCAL_REBUILD,
     ABORTED_REBUILD,
     /** Changes {@code number_of_replicas}, after which home adds, drops and moves replicas. */
-REPLICA_COUNT_CHANGE,
-/** Drains a voting relay, so that a leaf relay replaces it, in a scenario that has one. */
-RELAY_REPLACEMENT,
-/** Creates an index, or deletes it and soon creates it again. */
+    REPLICA_COUNT_CHANGE,
+    /** Drains a voting relay, so that a leaf relay replaces it, in a scenario that has one. */
+    RELAY_REPLACEMENT,
+    /** Creates an index, or deletes it and soon creates it again. */
     INDEX_RECREATION
 }

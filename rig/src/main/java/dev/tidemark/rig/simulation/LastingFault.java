@@ -75,7 +75,7 @@ final class LastingFault {
                 .filter(region -> !listUnaffectedNodes(region).isEmpty())
                 .toList();
         long faultSeqNo = cluster.getHistory().getState().seqNo();
-if (!cluster.waitUntil(() -> areRegionsCurrent(regions, faultSeqNo), Convergence.TIMEOUT)) {
+        if (!cluster.waitUntil(() -> areRegionsCurrent(regions, faultSeqNo), Convergence.TIMEOUT)) {
             throw createFailure("a region is not current");
         }
         List<IndexMetadata> indexes = listIndexes();
@@ -150,9 +150,11 @@ if (!cluster.waitUntil(() -> areRegionsCurrent(regions, faultSeqNo), Convergence
     }
 
     /** Only a record that was committed during the fault shows that the stream flows. */
-private boolean areRegionsCurrent(List<String> regions, long faultSeqNo) {
+    private boolean areRegionsCurrent(List<String> regions, long faultSeqNo) {
         List<IndexMetadata> indexes = listIndexes();
-        return (indexes.isEmpty() || cluster.getHistory().getState().seqNo() > faultSeqNo) && regions.stream().allMatch(this::isCurrent) && indexes.equals(listIndexes());
+        return (indexes.isEmpty() || cluster.getHistory().getState().seqNo() > faultSeqNo)
+                && regions.stream().allMatch(this::isCurrent)
+                && indexes.equals(listIndexes());
     }
 
     private boolean isCurrent(String region) {

@@ -17,9 +17,9 @@ import java.util.random.RandomGenerator;
  */
 record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds) {
     static final String LEAF_REGION = "eu";
-static final String LEAF_RELAY = "eu-leaf";
+    static final String LEAF_RELAY = "eu-leaf";
 
-private static final List<String> REGIONS = List.of("home", LEAF_REGION, "ap");
+    private static final List<String> REGIONS = List.of("home", LEAF_REGION, "ap");
     private static final int NODES_PER_ROLE = 3;
 
     static Scenario createFromSeed(long seed) {

@@ -1,7 +1,5 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.home.api.SetReplicaCountRequest;
-import dev.tidemark.home.api.DrainNodeRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.record.DocumentRecord;
@@ -12,6 +10,8 @@ import dev.tidemark.home.api.AllowCutoverRequest;
 import dev.tidemark.home.api.BeginRebuildRequest;
 import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.DeleteIndexRequest;
+import dev.tidemark.home.api.DrainNodeRequest;
+import dev.tidemark.home.api.SetReplicaCountRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
@@ -82,11 +82,15 @@ final class Workload {
         callHome(new BeginRebuildRequest(name, body.getBytes(UTF_8)));
     }
 
-    void setReplicaCount(String name, int replicaCount) { callHome(new SetReplicaCountRequest(name, replicaCount)); }
+    void setReplicaCount(String name, int replicaCount) {
+        callHome(new SetReplicaCountRequest(name, replicaCount));
+    }
 
-void drainNode(String node) { callHome(new DrainNodeRequest(node, true)); }
+    void drainNode(String node) {
+        callHome(new DrainNodeRequest(node, true));
+    }
 
-void abortRebuild(String name) {
+    void abortRebuild(String name) {
         callHome(new AbortRebuildRequest(name));
     }
 

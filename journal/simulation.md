@@ -1,0 +1,49 @@
+# The whole-cluster simulation
+
+## Problem
+The channel, the read point, the replicas and the sequencer each had a simulation against a model of their neighbours.
+None ran them together, and a process test explores one fault schedule in a minute.
+
+## Decisions
+- **Main code, with a command.** In a test directory it could not run from the built jars on other machines.
+- **Raft and Lucene are models.** Ratis needs threads, and the replica simulation on real Lucene takes over a second per
+  scenario. The in-memory store enforces the rules that Lucene's does (reference counts; only a writer's snapshot can be
+  committed), and a replica that fails without an injected disk fault fails the seed.
+- **Checkers are called by the events that can violate them,** and not by a scan after each of a seed's 170,000 events.
+  They report through the scheduler, because a `CompletableFuture` or a task scope would swallow a thrown error.
+- **Each seed enables a random subset of the fault kinds,** so that some seeds pile up a few kinds.
+- **Cost.** 600 seeds took 207 s of CPU with the JVM's warm-up and a profiler, on a machine at load 50 or more: 0.35 s
+  each, against a goal of 0.2 s. The profile is flat (no method over 9%) and is mostly the protocols' own polling. Four
+  seeds in five already use a `timer_scale` of 2 or 3.
+
+## What it found
+The first version stopped all faults and demanded convergence. It found one bug in 3,600 seeds. The guess that the
+remaining bugs were in safety was wrong: no seed has shown a wrong answer. Healing everything hid the liveness bugs, and
+a phase in which one tolerable fault *stays* failed 9 of the first 500 seeds. Seed numbers are those of the day's builds.
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 1544, 451 | A region that was cut off served nothing after a power loss (I5). | A register counted as empty until a later write stored a published point. The majority that held a region's first point passed for two empty disks. | The register stores that it has voted before its first vote. |
+| 164 | A rebuild never began. | An index node that could send but not receive reported no replicas and counted as live, so its peers left the backfill to it. | A report says whether the node has had a reply from that relay. |
+| 138 | A built generation never became active. | The reports of one cut-off relay lacked the other nodes, and restarted the region's 10 s wait for a missing replica. | One timer per reporting relay. |
+| 12 | A region stayed stale beside a healthy region. | It reached one log node, which had lost the others. That node answered every poll, so no relay looked for a detour, and writes and probes went only to it. | After 3 s without a leader, relays prefer a source that leads to one, and calls follow that route. |
+| 36, 692 | The same, with that fix, and in the third region too. | The current sources no longer retained the relay's position. The stalled one was at exactly that position, so it seemed to continue it and hid the gap. | A source that lags the others counts only while it has records that the relay lacks. |
+| 160 | A cutover waited 27 s for a replica on a full disk. | Each reopening made it a live, unfinished replica again, and restarted the wait. | A replica that has failed in this build counts again only when it is current. |
+
+Found by reading: a relay that resumed from a long pause took itself for current for 400 ms, and subscribed to home for
+its whole backlog. It now repeats its warm-up and catches up from a peer. After a pause under 5 s its old subscription
+is still open, and that much data does cross the WAN twice.
+
+The property tests of the parsers found that a distance such as `1-2km` raised a `NumberFormatException` in place of the
+parser's own error.
+
+Two suspected weak spots produced no failure: replicas that hold ticks which the relays have not synced (full and slow
+disks), and a catch-up with one replica dead (a lasting fault after an outage).
+
+## Bugs of the simulation itself
+- With the timeout lowered to 14 s as an experiment, 148 of 2,500 seeds were too slow. Most of those that were traced had lost a
+  backfill request silently and waited 30 s. TCP loses a message only by breaking the connection, which fails the call,
+  so the simulated network now does that. 1 of 1,000 seeds then exceeded 25 s, by a chain of ordinary delays. A call
+  through a forwarder still waits for its timeout.
+- A delayed request created an index, or began a manual rebuild, after the check that should have waited for it.
+- A region was judged current by a record from before the lasting fault, while its relays still waited at a gap.
