@@ -16,6 +16,20 @@ for them, so that the measured system is the one that users run.
 "Loopback" is decided from the text, without DNS: Debian maps a machine's own name to 127.0.1.1, so one file would give different
 answers on different hosts. Nodes can join at run time, so a node without TLS also refuses to dial an address that is not loopback.
 
+## The TLS provider
+
+CPU time to encrypt and decrypt one message through two Netty pipelines in one thread (TLS 1.3, AES-128-GCM, JDK 25), in three alternating
+rounds after a warm-up round, on a busy machine:
+
+| provider | 300 bytes | 64 KiB |
+| --- | --- | --- |
+| JDK | 3.7, 10.7, 2.9 µs | 44, 53, 43 µs |
+| BoringSSL (netty-tcnative) | 2.9, 2.5, 2.7 µs | 24, 25, 23 µs |
+
+BoringSSL takes a little over half the time on batches, and about the same on small messages. Ratis uses its own shaded copy. Loading a
+node's certificate and building its three contexts took 1.0 s of CPU in a cold JVM. Part of that is Netty loading 610 classes of
+Bouncy Castle, which is on the class path only because the JDK has no API that issues certificates.
+
 ## Identity
 
 The common name is the node name, and both ends compare it with the name in the transport's handshake. Checking the host instead would
