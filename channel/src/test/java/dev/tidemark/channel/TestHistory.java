@@ -43,6 +43,18 @@ public final class TestHistory {
         return addRecords(List.of(new CatalogRecord(catalog), createTick()));
     }
 
+    /** Adds the catalog record of a re-seed at {@code seqNo}, in a batch that covers the unused positions. */
+    public Batch addReseed(long seqNo) {
+        long firstSeqNo = nextSeqNo;
+        History history = new History(
+                catalog.history().appendEpoch(random.nextLong(), seqNo).epochs(), seqNo);
+        catalog = new Catalog(seqNo, history, catalog.topology(), List.of(), catalog.settings());
+        nextSeqNo = seqNo + 1;
+        Batch batch = addRecords(List.of(new CatalogRecord(catalog), createTick()));
+        batches.set(batches.size() - 1, new Batch(firstSeqNo, batch.lastSeqNo(), batch.tick(), batch.payload()));
+        return batches.getLast();
+    }
+
     public Batch addDocuments(int documentCount, int sourceBytes, boolean withTick) {
         List<LogRecord> added = new ArrayList<>();
         for (int i = 0; i < documentCount; i++) {

@@ -49,6 +49,13 @@ final class StatusCommand implements Callable<Integer> {
                     .path("regions")
                     .forEachEntry(
                             (name, region) -> output.println(LiveDisplay.escapeControls(formatRegion(name, region))));
+            if (replication
+                    .path("regions")
+                    .valueStream()
+                    .anyMatch(region -> region.path("history_mismatch").asBoolean(false))) {
+                output.printf(
+                        "%nA region in the state mismatch serves another history than home's until a re-seed is complete; see docs/backup.md.%n");
+            }
         }
         return ExitCode.OK;
     }
@@ -56,7 +63,9 @@ final class StatusCommand implements Callable<Integer> {
     private static String formatRegion(String name, JsonNode region) {
         return ROW_FORMAT.formatted(
                 name,
-                region.path("state").asString("-"),
+                region.path("history_mismatch").asBoolean(false)
+                        ? "mismatch"
+                        : region.path("state").asString("-"),
                 region.path("parent").stringValueOpt().orElse("-"),
                 "%,d".formatted(region.path("watermark").asLong(0)),
                 formatLag(region.path("lag_ms")),

@@ -4,6 +4,7 @@ import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.core.config.Setting;
+import dev.tidemark.gateway.admin.BackupRoutes;
 import dev.tidemark.gateway.admin.ClusterRoutes;
 import dev.tidemark.gateway.admin.HealthRoutes;
 import dev.tidemark.gateway.admin.HomeCalls;
@@ -53,6 +54,7 @@ public final class GatewayRole implements AutoCloseable {
         routes.addAll(new MonitoringRoutes(context, workers).listRoutes());
         routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol).listRoutes());
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
+        routes.addAll(new BackupRoutes(context, homeCalls).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());
         routes.addAll(new SettingsRoutes(homeCalls, RUNTIME_SETTINGS).listRoutes());
         routes.addAll(new MembershipRoutes(homeCalls, context.settings()).listRoutes());

@@ -65,9 +65,10 @@ class GatewayRoleTest implements HomeClient, RegionReader {
             new Layout(1, 1, false, "{}", "{}"),
             Generation.Source.HOME,
             Map.of("eu", List.of(List.of("a", "b"))));
+    private static final long EPOCH_ID = 7;
     private static final Catalog CATALOG = new Catalog(
             1,
-            History.EMPTY,
+            History.EMPTY.appendEpoch(EPOCH_ID, 1),
             TOPOLOGY,
             List.of(new IndexMetadata(1, "items", List.of(GENERATION), Map.of("eu", 1), null)),
             Settings.DEFAULTS);
@@ -79,10 +80,12 @@ class GatewayRoleTest implements HomeClient, RegionReader {
 
         /** Saves each operation at the position that its id spells. */
         void saveOperations() {
-            response.complete(new WriteResponse(getOperations().stream()
-                    .map(operation ->
-                            new WriteResult(WriteResult.Outcome.CREATED, 1, Long.parseLong(operation.id()), null))
-                    .toList()));
+            response.complete(new WriteResponse(
+                    getOperations().stream()
+                            .map(operation -> new WriteResult(
+                                    WriteResult.Outcome.CREATED, 1, Long.parseLong(operation.id()), null))
+                            .toList(),
+                    EPOCH_ID));
         }
     }
 

@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /** The {@code log} role: a member of the Raft group with its document store, channel history and sequencer. */
 public final class HomeRole implements AutoCloseable {
+    public static final String STORE_DIRECTORY = "store";
+    public static final String RAFT_DIRECTORY = "raft";
+
     private static final Logger LOG = LoggerFactory.getLogger(HomeRole.class);
     private static final long MAX_DOCUMENT_BYTES_LIMIT = ReplicatedLog.MAX_PAYLOAD_BYTES - (1 << 20);
     private static final long MIN_STORE_MEMORY_BYTES = 32 << 20;
@@ -62,7 +65,7 @@ public final class HomeRole implements AutoCloseable {
                 new ThreadPoolExecutor.DiscardPolicy());
         channel = HomeChannel.open(context, directory.resolve("channel"));
         store = new DocumentStore(
-                directory.resolve("store"),
+                directory.resolve(STORE_DIRECTORY),
                 context.getTopology(),
                 computeStoreMemory(context.settings()),
                 this::syncChannel,
@@ -89,7 +92,7 @@ public final class HomeRole implements AutoCloseable {
                     + "]: expected at most " + MAX_DOCUMENT_BYTES_LIMIT + " bytes, got " + maxDocumentBytes);
         }
         HomeRole role = new HomeRole(context, directory);
-        role.log.complete(RaftReplicatedLog.start(context, directory.resolve("raft"), role.stateMachine));
+        role.log.complete(RaftReplicatedLog.start(context, directory.resolve(RAFT_DIRECTORY), role.stateMachine));
         return role;
     }
 

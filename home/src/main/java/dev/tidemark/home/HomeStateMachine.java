@@ -15,8 +15,10 @@ import dev.tidemark.home.store.StoreWriter;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HomeStateMachine.class);
+    private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(5);
 
     /** Receives the terms in which this node leads. It must not block. */
     interface TermListener {
@@ -139,6 +142,11 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
 
     @Override
     public void createCheckpoint(Path directory) {
+        // A backup must hold every acknowledged write, and the store is written after the acknowledgement.
+        long appliedSeqNo = applied.seqNo();
+        while (store.getReadableSeqNo() < appliedSeqNo && store.isUsable()) {
+            LockSupport.parkNanos(STORE_POLL_INTERVAL.toNanos());
+        }
         store.createCheckpoint(directory);
     }
 

@@ -7,10 +7,12 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
+import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -24,6 +26,13 @@ import dev.tidemark.home.api.GetReplicationRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.backup.Backup;
+import dev.tidemark.home.backup.LogNodeRestore;
+import dev.tidemark.home.consensus.CheckpointProtocol.Chunk;
+import dev.tidemark.home.consensus.CheckpointProtocol.CreateLogCheckpoint;
+import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
+import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
+import dev.tidemark.home.consensus.CheckpointReader;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
@@ -45,6 +54,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
@@ -127,6 +137,50 @@ class HomeRoleTest {
             assertEveryStoreCurrent();
             updateAllDocuments();
         }
+    }
+
+    @Test
+    void restoresABackupOnAMajorityAndCopiesItToAnEmptyNode() throws Exception {
+        Backup backup = Backup.createBackup(createLeaderReader(), directory.resolve("backup"));
+        updateAllDocuments();
+        CommitPosition lost = callLeader(new CommitProbe(), true);
+        for (String node : LOG_NODES) {
+            stopNode(node);
+            IOUtils.rm(directory.resolve(node));
+        }
+        LogNodeRestore restore = new LogNodeRestore(backup, new ClusterConfig("test", topology, SETTINGS), false);
+        for (String node : LOG_NODES.subList(0, 2)) {
+            restore.writeDirectory(topology.getNode(node), directory.resolve(node));
+        }
+        LOG_NODES.forEach(this::startLogNode);
+        roundCount--;
+
+        assertEveryStoreCurrent();
+        CommitPosition restored = callLeader(new CommitProbe(), true);
+        assertThat(restored.seqNo()).isGreaterThan(lost.seqNo());
+        assertThat(lost.history().conflictsWith(lost.seqNo(), restored.history(), restored.seqNo()))
+                .isTrue();
+        assertThat(lost.history().conflictsWith(backup.manifest().seqNo(), restored.history(), restored.seqNo()))
+                .isFalse();
+        updateAllDocuments();
+    }
+
+    private CheckpointReader createLeaderReader() {
+        String leader = callLeader(new GetReplicationRequest(), true).leaderNode();
+        return new CheckpointReader() {
+            @Override
+            public Manifest createCheckpoint() {
+                return callNode(leader, new CreateLogCheckpoint(null));
+            }
+
+            @Override
+            public Chunk readChunk(ReadLogCheckpoint request) {
+                return callNode(leader, request);
+            }
+
+            @Override
+            public void releaseCheckpoint(UUID checkpointId) {}
+        };
     }
 
     private void updateAllDocuments() {

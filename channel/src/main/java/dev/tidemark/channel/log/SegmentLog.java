@@ -170,18 +170,24 @@ public final class SegmentLog implements AutoCloseable {
         }
         ranges.add(new SeqNoRange(afterSeqNo, lastSeqNo));
         ranges.add(new SeqNoRange(getHeadSeqNo(), getHeadSeqNo()));
-        return mergeRanges(ranges);
+        long startSeqNo = getServedStartSeqNo();
+        return mergeRanges(ranges).stream()
+                .filter(range -> range.lastSeqNo() >= startSeqNo)
+                .map(range -> new SeqNoRange(Math.max(range.afterSeqNo(), startSeqNo), range.lastSeqNo()))
+                .toList();
     }
 
     /** Returns the latest segment start from which the retention floor is reached, at or after a position. */
     public Optional<StartPoint> findReplayStart(long minimumSeqNo) {
-        return store.findStartPoint(minimumSeqNo, retentionFloor.getAsLong());
+        return store.findStartPoint(Math.max(minimumSeqNo, getServedStartSeqNo()), retentionFloor.getAsLong());
     }
 
     /** Returns the batch that holds the record after {@code afterSeqNo}, if it is in memory. */
     public @Nullable Batch findInMemory(long afterSeqNo) {
         Map.Entry<Long, Batch> entry = tail.higherEntry(afterSeqNo);
-        return entry != null && entry.getValue().firstSeqNo() <= afterSeqNo + 1 ? entry.getValue() : null;
+        return entry != null && entry.getValue().firstSeqNo() <= afterSeqNo + 1 && afterSeqNo >= getServedStartSeqNo()
+                ? entry.getValue()
+                : null;
     }
 
     /**
@@ -197,8 +203,9 @@ public final class SegmentLog implements AutoCloseable {
             inMemory.add(batch);
             readBytes += batch.payload().length;
         }
+        boolean readsDisk = inMemory.isEmpty() && afterSeqNo >= getServedStartSeqNo();
         diskExecutor.execute(() -> {
-            List<Batch> batches = inMemory.isEmpty() ? store.readBatches(afterSeqNo) : inMemory;
+            List<Batch> batches = readsDisk ? store.readBatches(afterSeqNo) : inMemory;
             List<T> mapped = limitDecodedSize(batches).stream().map(mapper).toList();
             loop.execute(() -> {
                 if (mapped.isEmpty()) {
@@ -217,6 +224,15 @@ public final class SegmentLog implements AutoCloseable {
             closed = true;
             store.closeFiles();
         }
+    }
+
+    /**
+     * Returns the tick of the latest re-seed, or 0. Histories are not compared before it, so the records through it
+     * must appear as a hole: a subscriber there may hold any history.
+     */
+    private long getServedStartSeqNo() {
+        long reseedSeqNo = getHistory().reseedSeqNo();
+        return reseedSeqNo == 0 ? 0 : reseedSeqNo + 1;
     }
 
     private void requestFlush() {

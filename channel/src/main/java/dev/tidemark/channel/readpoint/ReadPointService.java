@@ -64,6 +64,7 @@ public final class ReadPointService implements RelayObserver {
     private boolean homeReachable;
     private boolean historyMismatch;
     private boolean timersStarted;
+    private long homeReseedSeqNo;
 
     private ReadPointService(
             RoleContext context, Disk disk, Executor diskExecutor, HomeClient home, Supplier<LinkStatus> linkStatus) {
@@ -239,9 +240,12 @@ public final class ReadPointService implements RelayObserver {
         boolean mismatch =
                 history.conflictsWith(register.getSyncedTick().seqNo(), position.history(), position.seqNo());
         if (mismatch && !historyMismatch) {
-            LOG.error("the history of home differs from that of region [{}]; the region serves its old state", region);
+            LOG.error(
+                    "the history of home differs from that of region [{}]; the region serves its old state until 'tidemark reseed'",
+                    region);
         }
         historyMismatch = mismatch;
+        homeReseedSeqNo = position.history().reseedSeqNo();
         homeReachable = !mismatch;
         if (!mismatch) {
             freshness.addSample(probeNanoTime, position.seqNo());
@@ -266,6 +270,11 @@ public final class ReadPointService implements RelayObserver {
         }
     }
 
+    /** Until the point has passed a re-seed, the region serves the history that it replaces. */
+    private boolean isSuperseded(Tick point) {
+        return point.seqNo() > 0 && point.seqNo() < Math.max(history.reseedSeqNo(), homeReseedSeqNo);
+    }
+
     private RegionStatus getRegionStatus() {
         ObservedPoint observed = exchangeClient.getLastPoint();
         LinkStatus link = linkStatus.get();
@@ -281,7 +290,8 @@ public final class ReadPointService implements RelayObserver {
                 point,
                 observed.findLagMs(loop.getNanoTime()),
                 generations,
-                historyMismatch ? link.withHistoryMismatch() : link,
+                link.withHistoryMismatch(
+                        historyMismatch || isSuperseded(point) || (link.historyMismatch() && !homeReachable)),
                 replicas.getLiveReplicasByNode(),
                 readiness.listUnavailableNodes(replicas::isLive));
     }

@@ -227,7 +227,9 @@ final class ParentSelector {
         if (logNodes.stream().anyMatch(source -> source.status().upstream().leader())) {
             leaderSeenNanos = nowNanos;
         }
-        List<Source> reachable = Stream.concat(direct, detours).toList();
+        List<Source> reachable = Stream.concat(direct, detours)
+                .filter(source -> !conflictsWithAllPeers(source))
+                .toList();
         List<Source> current = upstreamProgress.selectCurrent(reachable, 0, nowNanos);
         // A source that has stalled at this relay's head seems to continue it, and would hide a gap before the others.
         // Log nodes without their leader may be a minority that commits nothing, and they cannot take writes or probes.
@@ -239,8 +241,24 @@ final class ParentSelector {
                 .toList();
     }
 
+    /**
+     * A relay that is behind the end of a backup agrees with both histories. If it followed the restored home alone,
+     * the index nodes would take its catalog as the newest, and discard the state that the region serves.
+     */
+    private boolean conflictsWithAllPeers(Source source) {
+        List<Source> livePeers = subscriber.listLiveSources(listPeerNodes(), Role.RELAY);
+        return !livePeers.isEmpty()
+                && livePeers.stream()
+                        .allMatch(peer -> source.conflictsWith(
+                                peer.status().history(), peer.status().getHeadSeqNo()));
+    }
+
     private List<Source> listCompatibleSources(List<String> nodes, Role role) {
-        List<Source> live = subscriber.listLiveSources(nodes, role);
+        // A relay that has yet to pass this log's re-seed is behind, whatever its history.
+        List<Source> live = subscriber.listLiveSources(nodes, role).stream()
+                .filter(source -> role == Role.LOG
+                        || source.status().getHeadSeqNo() >= log.getHistory().reseedSeqNo())
+                .toList();
         List<Source> compatible = live.stream()
                 .filter(source -> !source.conflictsWith(log.getHistory(), log.getHeadSeqNo()))
                 .toList();

@@ -25,8 +25,13 @@ public record LinkStatus(
         long gapCount,
         boolean historyMismatch) {
 
-    public LinkStatus withHistoryMismatch() {
+    /** Returns whether the relay has another history than home, and no re-seed has reconnected it yet. */
+    public boolean needsReseed() {
+        return historyMismatch && parentRegion == null;
+    }
+
+    public LinkStatus withHistoryMismatch(boolean mismatch) {
         return new LinkStatus(
-                parentNode, parentRegion, routeToHome, receivedSeqNo, liveWanBytes, bulkWanBytes, gapCount, true);
+                parentNode, parentRegion, routeToHome, receivedSeqNo, liveWanBytes, bulkWanBytes, gapCount, mismatch);
     }
 }

@@ -239,6 +239,52 @@ class RelayTreeTest {
     }
 
     @Test
+    void passesAGapAtAReseedAndDetectsTheNextMismatch() {
+        SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
+        channel.runWrites(SECOND);
+        // The new history has records directly after the relays' position.
+        channel.replaceHistory(new TestHistory(channel.topology, 99, (1L << 31) - 500));
+        channel.runWrites(Duration.ofSeconds(3));
+        long oldSeqNo = channel.getLink("eu-1").receivedSeqNo();
+
+        long reseedSeqNo = 1L << 40;
+        channel.commitBatch(channel.getHistory().addReseed(reseedSeqNo));
+        channel.waitUntil(
+                () -> {
+                    assertThat(EU_RELAYS)
+                            .map(channel::getSyncedSeqNo)
+                            .allMatch(seqNo -> seqNo <= oldSeqNo || seqNo > reseedSeqNo);
+                    return EU_RELAYS.stream().allMatch(channel::isCurrent);
+                },
+                Duration.ofSeconds(10));
+        channel.runWrites(SECOND);
+        channel.waitUntil(() -> EU_RELAYS.stream().allMatch(channel::isCurrent), SECOND);
+        assertThat(EU_RELAYS).map(channel::getLink).allMatch(link -> link.gapCount() == 1 && !link.historyMismatch());
+
+        channel.replaceHistory(new TestHistory(channel.topology, 100, 1));
+        channel.waitUntil(() -> channel.getLink("eu-1").needsReseed(), Duration.ofSeconds(2));
+    }
+
+    @Test
+    void laggingRelayDoesNotFollowAHomeThatConflictsWithItsPeers() {
+        SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
+        channel.killNode("eu-1");
+        long backupSeqNo = channel.getHistory().getHeadSeqNo();
+        channel.runWrites(SECOND);
+        channel.waitUntil(() -> channel.isCurrent("eu-2") && channel.isCurrent("eu-3"), Duration.ofSeconds(3));
+        long oldSeqNo = channel.getHistory().getHeadSeqNo();
+        TestHistory restored = new TestHistory(channel.topology, 8, (1L << 31) - 500);
+        assertThat(restored.getHeadSeqNo()).isEqualTo(backupSeqNo);
+        restored.addCatalog(Settings.DEFAULTS);
+        channel.replaceHistory(restored);
+
+        channel.startNode("eu-1");
+        channel.runWrites(Duration.ofSeconds(5));
+
+        assertThat(EU_RELAYS).allMatch(relay -> channel.getLink(relay).receivedSeqNo() == oldSeqNo);
+    }
+
+    @Test
     void handsOverTheWanCopyWhileTheDiskIsFull() {
         SimulatedChannel channel = new SimulatedChannel(9, Map.of(), 3, "eu").startNodes();
         long syncedSeqNo = channel.getSyncedSeqNo("eu-1");

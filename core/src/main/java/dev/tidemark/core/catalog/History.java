@@ -1,26 +1,53 @@
 package dev.tidemark.core.catalog;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Identifies one sequence of records. Each leader opens an epoch with a random id, so a home that was restored from a
  * backup, or started empty, has other epochs than the history that it replaced.
  *
  * @param epochs in ascending order of {@code firstSeqNo}
+ * @param reseedSeqNo the catalog record of the latest re-seed, or 0. It supersedes every earlier position of any
+ *     history, and a log that has reached it serves no record at or before it.
  */
-public record History(List<Epoch> epochs) {
+public record History(List<Epoch> epochs, long reseedSeqNo) {
     public static final History EMPTY = new History(List.of());
+
+    /** The positions that a restore or a re-seed leaves unused: those of a year at 30,000 records per second. */
+    public static final long SKIPPED_SEQ_NO_COUNT = 1_000_000_000_000L;
+
+    public History(List<Epoch> epochs) {
+        this(epochs, 0);
+    }
 
     /** The records of one leader, starting with the catalog record at {@code firstSeqNo}. */
     public record Epoch(long id, long firstSeqNo) {}
 
     /**
      * Returns whether this history, known through {@code seqNo}, contradicts {@code other}, known through {@code
-     * otherSeqNo}. A history that is a prefix of the other does not.
+     * otherSeqNo}. A history that is a prefix of the other does not, nor does one that a re-seed in {@code other}
+     * supersedes.
      */
     public boolean conflictsWith(long seqNo, History other, long otherSeqNo) {
         long commonSeqNo = Math.min(seqNo, otherSeqNo);
-        return !listEpochsThrough(commonSeqNo).equals(other.listEpochsThrough(commonSeqNo));
+        return seqNo >= other.reseedSeqNo
+                && !listEpochsThrough(commonSeqNo).equals(other.listEpochsThrough(commonSeqNo));
+    }
+
+    public History appendEpoch(long id, long firstSeqNo) {
+        return new History(
+                Stream.concat(epochs.stream(), Stream.of(new Epoch(id, firstSeqNo)))
+                        .toList(),
+                reseedSeqNo);
+    }
+
+    public long getLastEpochId() {
+        return epochs.getLast().id();
+    }
+
+    public boolean containsEpoch(long id) {
+        return epochs.stream().anyMatch(epoch -> epoch.id() == id);
     }
 
     private List<Epoch> listEpochsThrough(long seqNo) {

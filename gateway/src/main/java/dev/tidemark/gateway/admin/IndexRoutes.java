@@ -111,7 +111,8 @@ public final class IndexRoutes {
 
     /** Returns whether this region's read point reached the catalog within {@code timeout}. */
     private CompletableFuture<Boolean> awaitCatalog(RestRequest request, CatalogResponse change, Duration timeout) {
-        return request.cancelOnDisconnect(waiter.awaitWatermark(change.tickSeqNo(), timeout))
+        return request.cancelOnDisconnect(waiter.awaitWatermark(
+                        change.tickSeqNo(), change.catalog().history().getLastEpochId(), timeout))
                 .handle((_, failure) -> failure == null);
     }
 
@@ -155,7 +156,8 @@ public final class IndexRoutes {
         String indexName = request.findIndexName();
         Duration timeout = home.getTimeout(request);
         return home.callIdempotent(request, new CommitProbe())
-                .thenCompose(commit -> request.cancelOnDisconnect(waiter.awaitWatermark(commit.seqNo(), timeout)))
+                .thenCompose(commit -> request.cancelOnDisconnect(
+                        waiter.awaitWatermark(commit.seqNo(), commit.history().getLastEpochId(), timeout)))
                 .thenApply(point -> {
                     int shardCount = RegionWaiter.selectIndexes(point.catalog(), indexName).stream()
                             .mapToInt(index -> index.getActiveGeneration(point.region())

@@ -67,6 +67,14 @@ public final class RegionReadExecutor implements RegionReader {
         return statusPoller.findStatus();
     }
 
+    /** A status says nothing about a later point, which may have passed a re-seed. */
+    private boolean hasHistoryMismatch(Tick point) {
+        return findRegionStatus()
+                .filter(status ->
+                        status.link().historyMismatch() && status.point().seqNo() >= point.seqNo())
+                .isPresent();
+    }
+
     /** One read. Every attempt takes its point from an exchange that began after the read arrived (I4). */
     private final class Read<T> {
         private final FreshnessDemand demand;
@@ -136,7 +144,10 @@ public final class RegionReadExecutor implements RegionReader {
             Long lagMs = point.lagMs();
             Duration maxLag = demand.maxLag();
             String shortfall;
-            if (point.tick().seqNo() < demand.minWatermark()) {
+            if (demand.minWatermark() > 0 && hasHistoryMismatch(point.tick())) {
+                shortfall = "it serves another history than home's, so min_watermark " + demand.minWatermark()
+                        + " cannot be compared";
+            } else if (point.tick().seqNo() < demand.minWatermark()) {
                 shortfall =
                         "its watermark is " + point.tick().seqNo() + ", below min_watermark " + demand.minWatermark();
             } else if (maxLag != null && (lagMs == null || lagMs > maxLag.toMillis())) {
@@ -165,7 +176,9 @@ public final class RegionReadExecutor implements RegionReader {
         }
 
         private ReadPoint describePoint(ObservedPoint observed, Catalog catalog) {
-            Long lagMs = observed.findLagMs(context.loop().getNanoTime());
+            Long lagMs = hasHistoryMismatch(observed.tick())
+                    ? null
+                    : observed.findLagMs(context.loop().getNanoTime());
             return new ReadPoint(
                     context.node().region(), observed.tick(), catalog, lagMs, lagMs == null || lagMs > staleAfterMs);
         }

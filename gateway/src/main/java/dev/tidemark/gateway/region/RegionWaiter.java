@@ -42,24 +42,37 @@ public final class RegionWaiter {
         return reader.read(demand, _ -> CompletableFuture.completedFuture(true)).thenApply(ReadResult::point);
     }
 
-    /** Waits for a read point at or past {@code seqNo}, also while the region is stale; else fails with status 504. */
-    public CompletableFuture<ReadPoint> awaitWatermark(long seqNo, Duration timeout) {
+    /**
+     * Waits for a read point at or past {@code seqNo} in a history that has the epoch {@code epochId}, also while the
+     * region is stale. Fails with status 504, at once if only a re-seed can move the point.
+     */
+    public CompletableFuture<ReadPoint> awaitWatermark(long seqNo, long epochId, Duration timeout) {
+        Predicate<ReadPoint> isReached = point ->
+                point.tick().seqNo() >= seqNo && point.catalog().history().containsEpoch(epochId);
         FreshnessDemand demand = new FreshnessDemand(
                 seqNo, null, timeout.compareTo(MAX_ATTEMPT_TIMEOUT) < 0 ? timeout : MAX_ATTEMPT_TIMEOUT);
         CompletableFuture<ReadPoint> lastPoint =
-                pollUntil(() -> fetchReadPoint(demand), point -> point.tick().seqNo() >= seqNo, timeout);
+                pollUntil(() -> fetchReadPoint(demand), isReached.or(_ -> needsReseed()), timeout);
         CompletableFuture<ReadPoint> result = lastPoint.handle((point, failure) -> {
-            if (failure != null || point.tick().seqNo() < seqNo) {
+            if (failure != null || !isReached.test(point)) {
                 throw new ApiException(
                         504,
                         "timeout_exception",
-                        "the watermark of this region did not reach [" + seqNo + "] within [" + timeout.toMillis()
-                                + "ms]");
+                        needsReseed()
+                                ? "this region serves another history than home's until it is re-seeded"
+                                : "the watermark of this region did not reach [" + seqNo + "] within ["
+                                        + timeout.toMillis() + "ms]");
             }
             return point;
         });
         result.whenComplete((_, _) -> lastPoint.cancel(false));
         return result;
+    }
+
+    private boolean needsReseed() {
+        return reader.findRegionStatus()
+                .filter(status -> status.link().needsReseed())
+                .isPresent();
     }
 
     /** Repeats {@code probe} until its value meets {@code condition} or the time is up, and returns its last outcome. */

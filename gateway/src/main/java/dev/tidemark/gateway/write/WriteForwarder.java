@@ -29,6 +29,7 @@ final class WriteForwarder {
     private final HomeClient home;
     private final EventLoop loop;
     private final Duration defaultTimeout;
+    private volatile long lastEpochId;
 
     // Confined to the loop. The HTTP request budget bounds both lists.
     private List<WriteOperation> pendingOperations = new ArrayList<>();
@@ -44,9 +45,19 @@ final class WriteForwarder {
 
     CompletableFuture<List<WriteResult>> sendOperations(List<WriteOperation> operations, Duration timeout) {
         return home.callLeader(Lane.REQUEST, new WriteRequest(operations), false, timeout)
-                .thenApply(WriteResponse::results)
+                .thenApply(this::acceptResponse)
                 .exceptionally(failure ->
                         Collections.nCopies(operations.size(), WriteResult.ofFailure(classifyFailure(failure))));
+    }
+
+    /** Returns the epoch of the latest response, which identifies the history of the positions returned so far. */
+    long getLastEpochId() {
+        return lastEpochId;
+    }
+
+    private List<WriteResult> acceptResponse(WriteResponse response) {
+        lastEpochId = response.epochId();
+        return response.results();
     }
 
     private static ApiError classifyFailure(Throwable failure) {

@@ -129,7 +129,7 @@ public final class WriteRoutes {
         if (lastSeqNo == 0) {
             return CompletableFuture.completedFuture(results);
         }
-        return request.cancelOnDisconnect(waiter.awaitWatermark(lastSeqNo, timeout))
+        return request.cancelOnDisconnect(waiter.awaitWatermark(lastSeqNo, forwarder.getLastEpochId(), timeout))
                 .handle((_, failure) -> failure == null
                         ? results
                         : results.stream()

@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.Settings;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param replicaCountsByRegion overrides a layout's replica count
  */
 public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> replicaCountsByRegion) {
+    /** Exceeds the count of rebuilds that only an unreachable region may have seen. */
+    private static final int SKIPPED_GENERATION_COUNT = 100;
+
     public Catalog createIndex(String name, Layout layout) {
         IndexNames.checkName(name);
         if (catalog.findIndex(name).isPresent()) {
@@ -112,6 +116,29 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     /** Fails the rebuild, unless it has ended or a region has switched. */
     public Catalog failRebuild(IndexMetadata index, String error) {
         return isRebuildRevocable(index) ? endRebuild(index, Rebuild.State.FAILED, error) : catalog;
+    }
+
+    /**
+     * Makes a new generation, which every region must backfill, the only one of each index. It has the newest layout
+     * that a region serves, and a number above {@code highestNumber} and the catalog's.
+     */
+    public Catalog replaceGenerations(int highestNumber) {
+        int number = SKIPPED_GENERATION_COUNT
+                + catalog.indexes().stream()
+                        .mapToInt(index -> Math.max(
+                                index.getTargetGeneration().number(),
+                                index.rebuild() == null ? 0 : index.rebuild().generation()))
+                        .reduce(highestNumber, Math::max);
+        Map<String, Integer> activeGenerations = new LinkedHashMap<>();
+        catalog.topology().listRegions().forEach(region -> activeGenerations.put(region, number));
+        return replaceIndexes(catalog.indexes().stream().map(index -> {
+            Layout layout = index.findGeneration(
+                            Collections.max(index.activeGenerations().values()))
+                    .orElseThrow()
+                    .layout();
+            Generation generation = createGeneration(number, layout, Generation.Source.HOME);
+            return new IndexMetadata(index.id(), index.name(), List.of(generation), activeGenerations, null);
+        }));
     }
 
     /** Returns the regions that do not serve the target generation yet. */

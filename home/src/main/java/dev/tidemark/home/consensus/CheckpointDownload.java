@@ -1,31 +1,20 @@
 package dev.tidemark.home.consensus;
 
-import dev.tidemark.core.Futures;
 import dev.tidemark.home.consensus.CheckpointProtocol.Chunk;
-import dev.tidemark.home.consensus.CheckpointProtocol.CreateLogCheckpoint;
 import dev.tidemark.home.consensus.CheckpointProtocol.FileEntry;
 import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
 import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
-import dev.tidemark.home.consensus.CheckpointProtocol.ReleaseLogCheckpoint;
-import dev.tidemark.transport.Address;
-import dev.tidemark.transport.Endpoint;
-import dev.tidemark.transport.Lane;
-import dev.tidemark.transport.Request;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.UUID;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.IOUtils;
 
-/** Copies a checkpoint from {@code source} on the calling thread, with one chunk in flight. */
-record CheckpointDownload(Endpoint endpoint, Address source, BooleanSupplier isCancelled) {
-    private static final Duration CREATE_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(3);
+/** Copies a checkpoint from {@code reader} on the calling thread, with one chunk in flight. */
+public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCancelled) {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final int CHUNK_ATTEMPT_COUNT = 5;
 
@@ -33,10 +22,10 @@ record CheckpointDownload(Endpoint endpoint, Address source, BooleanSupplier isC
     private static final long SYNC_INTERVAL_BYTES = 32L * CheckpointProtocol.CHUNK_BYTES;
 
     /** Replaces {@code directory} with the synced copy, and returns its size in bytes. */
-    long copyCheckpoint(UUID groupId, Path directory) throws IOException {
+    public long copyCheckpoint(Path directory) throws IOException {
         IOUtils.rm(directory);
         Files.createDirectories(directory);
-        Manifest manifest = callSource(new CreateLogCheckpoint(groupId), CREATE_TIMEOUT);
+        Manifest manifest = reader.createCheckpoint();
         try {
             long byteCount =
                     manifest.files().stream().mapToLong(FileEntry::byteCount).sum();
@@ -54,7 +43,7 @@ record CheckpointDownload(Endpoint endpoint, Address source, BooleanSupplier isC
             IOUtils.rm(directory);
             throw e;
         } finally {
-            endpoint.send(source, Lane.CONTROL, new ReleaseLogCheckpoint(manifest.checkpointId()));
+            reader.releaseCheckpoint(manifest.checkpointId());
         }
     }
 
@@ -78,30 +67,22 @@ record CheckpointDownload(Endpoint endpoint, Address source, BooleanSupplier isC
     private byte[] readChunk(ReadLogCheckpoint request, FileEntry entry) throws IOException {
         long expectedLength = Math.min(entry.byteCount() - request.offset(), CheckpointProtocol.CHUNK_BYTES);
         for (int attempt = 1; ; attempt++) {
+            if (isCancelled.getAsBoolean()) {
+                throw new IOException("the copy was cancelled");
+            }
             try {
-                Chunk chunk = callSource(request, CHUNK_TIMEOUT);
+                Chunk chunk = reader.readChunk(request);
                 if (chunk.bytes().length != expectedLength
                         || CheckpointProtocol.computeChecksum(chunk.bytes()) != chunk.checksum()) {
                     throw new IOException("corrupt chunk of " + entry.name() + " at offset " + request.offset());
                 }
                 return chunk.bytes();
             } catch (IOException e) {
-                if (attempt == CHUNK_ATTEMPT_COUNT || isCancelled.getAsBoolean()) {
+                if (attempt == CHUNK_ATTEMPT_COUNT) {
                     throw e;
                 }
                 LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
-        }
-    }
-
-    private <R> R callSource(Request<R> request, Duration timeout) throws IOException {
-        if (isCancelled.getAsBoolean()) {
-            throw new IOException("the copy was cancelled");
-        }
-        try {
-            return endpoint.call(source, Lane.BULK, request, timeout).join();
-        } catch (CompletionException e) {
-            throw new IOException(Futures.unwrapFailure(e).getMessage(), e);
         }
     }
 }

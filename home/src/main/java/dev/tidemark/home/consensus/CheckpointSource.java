@@ -8,6 +8,7 @@ import dev.tidemark.home.consensus.CheckpointProtocol.FileEntry;
 import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
 import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
 import dev.tidemark.home.consensus.CheckpointProtocol.ReleaseLogCheckpoint;
+import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -28,7 +29,7 @@ import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves checkpoints of the local state, at most one per requesting node. Confined to a loop that may block. */
+/** Serves checkpoints of the local state, at most one per requester. Confined to a loop that may block. */
 final class CheckpointSource {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointSource.class);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
@@ -39,7 +40,7 @@ final class CheckpointSource {
     private final EventLoop loop;
     private final StateMachineDriver driver;
     private final Predicate<UUID> isMemberOfGroup;
-    private final Map<String, Lease> leasesByNode = new HashMap<>();
+    private final Map<Address, Lease> leasesByRequester = new HashMap<>();
 
     /** Replaces the contents of {@code directory}. */
     CheckpointSource(Path directory, EventLoop loop, StateMachineDriver driver, Predicate<UUID> isMemberOfGroup) {
@@ -52,11 +53,8 @@ final class CheckpointSource {
     void startServing(Endpoint endpoint) {
         loop.execute(() -> deleteDirectory(directory));
         endpoint.onRequest(
-                CreateLogCheckpoint.class,
-                loop,
-                (sender, request) -> respond(() -> createCheckpoint(sender.node(), request)));
-        endpoint.onRequest(
-                ReadLogCheckpoint.class, loop, (sender, request) -> respond(() -> readChunk(sender.node(), request)));
+                CreateLogCheckpoint.class, loop, (sender, request) -> respond(() -> createCheckpoint(sender, request)));
+        endpoint.onRequest(ReadLogCheckpoint.class, loop, (_, request) -> respond(() -> readChunk(request)));
         endpoint.onMessage(
                 ReleaseLogCheckpoint.class,
                 loop,
@@ -67,13 +65,14 @@ final class CheckpointSource {
                 () -> releaseLeases(lease -> loop.getNanoTime() - lease.lastUseNanos() > IDLE_TIMEOUT.toNanos()));
     }
 
-    private Manifest createCheckpoint(String node, CreateLogCheckpoint request) throws IOException {
-        Lease previous = leasesByNode.get(node);
+    private Manifest createCheckpoint(Address requester, CreateLogCheckpoint request) throws IOException {
+        Lease previous = leasesByRequester.get(requester);
         releaseLeases(lease -> lease.equals(previous));
         UUID checkpointId = UUID.randomUUID();
         Path checkpoint = Files.createDirectories(directory).resolve(checkpointId.toString());
         try {
-            if (!isMemberOfGroup.test(request.groupId()) || !driver.createCheckpoint(checkpoint)) {
+            UUID groupId = request.groupId();
+            if ((groupId != null && !isMemberOfGroup.test(groupId)) || !driver.createCheckpoint(checkpoint)) {
                 throw new IOException("this node holds no state of group " + request.groupId());
             }
             List<FileEntry> files = new ArrayList<>();
@@ -83,22 +82,31 @@ final class CheckpointSource {
                 }
             }
             Manifest manifest = new Manifest(checkpointId, files);
-            leasesByNode.put(node, new Lease(manifest, loop.getNanoTime()));
+            leasesByRequester.put(requester, new Lease(manifest, loop.getNanoTime()));
             return manifest;
         } finally {
-            if (!leasesByNode.containsKey(node)) {
+            if (!leasesByRequester.containsKey(requester)) {
                 deleteDirectory(checkpoint);
             }
         }
     }
 
-    private Chunk readChunk(String node, ReadLogCheckpoint request) throws IOException {
-        Lease lease = leasesByNode.get(node);
-        if (lease == null || !lease.manifest().checkpointId().equals(request.checkpointId())) {
-            throw new IOException("checkpoint " + request.checkpointId() + " has expired");
+    private Chunk readChunk(ReadLogCheckpoint request) throws IOException {
+        // Behind a load balancer, the chunks of a backup are requested through any gateway.
+        Map.Entry<Address, Lease> lease = leasesByRequester.entrySet().stream()
+                .filter(candidate ->
+                        candidate.getValue().manifest().checkpointId().equals(request.checkpointId()))
+                .findFirst()
+                .orElseThrow(
+                        () -> new IOException("checkpoint " + request.checkpointId() + " has expired or was replaced"));
+        Manifest manifest = lease.getValue().manifest();
+        if (request.fileIndex() < 0 || request.fileIndex() >= manifest.files().size() || request.offset() < 0) {
+            throw ApiException.illegalArgument(
+                    "expected a file from 0 to " + (manifest.files().size() - 1) + " and an offset of at least 0, got "
+                            + request.fileIndex() + " and " + request.offset());
         }
-        leasesByNode.put(node, new Lease(lease.manifest(), loop.getNanoTime()));
-        FileEntry entry = lease.manifest().files().get(request.fileIndex());
+        lease.setValue(new Lease(manifest, loop.getNanoTime()));
+        FileEntry entry = manifest.files().get(request.fileIndex());
         Path path = directory.resolve(request.checkpointId().toString()).resolve(entry.name());
         byte[] bytes = new byte[Math.clamp(entry.byteCount() - request.offset(), 0, CheckpointProtocol.CHUNK_BYTES)];
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
@@ -109,9 +117,9 @@ final class CheckpointSource {
     }
 
     private void releaseLeases(Predicate<Lease> isReleased) {
-        for (Map.Entry<String, Lease> entry : Map.copyOf(leasesByNode).entrySet()) {
+        for (Map.Entry<Address, Lease> entry : Map.copyOf(leasesByRequester).entrySet()) {
             if (isReleased.test(entry.getValue())) {
-                leasesByNode.remove(entry.getKey());
+                leasesByRequester.remove(entry.getKey());
                 deleteDirectory(directory.resolve(
                         entry.getValue().manifest().checkpointId().toString()));
             }

@@ -105,7 +105,9 @@ final class LogStorage {
         } else {
             // Ratis formats only an empty directory, and would delete the configuration that is restored below.
             new FileDisk(segmentDirectory)
-                    .replaceFile("raft-meta", "term=0\nvotedFor=\n".getBytes(StandardCharsets.UTF_8));
+                    .replaceFile(
+                            "raft-meta",
+                            ("term=" + durablePosition.term() + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8));
         }
         LogSegmentFile.alignSegments(listSegments(group), durablePosition);
         // A killed process leaves entries that are readable but not durable. Ratis counts every entry that it reads as

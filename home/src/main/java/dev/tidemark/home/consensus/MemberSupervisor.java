@@ -253,11 +253,12 @@ final class MemberSupervisor implements LogRecovery.Listener {
         CompletableFuture<TermIndex> result = new CompletableFuture<>();
         Group group = Objects.requireNonNull(requester.getIdentity().group());
         CheckpointDownload download = new CheckpointDownload(
-                context.endpoint(), new Address(sourceNode, Role.LOG), () -> !requester.equals(member));
+                new PeerCheckpointReader(context.endpoint(), new Address(sourceNode, Role.LOG), group.id()),
+                () -> !requester.equals(member));
         downloadLoop.execute(() -> {
             try {
                 LOG.info("copying a checkpoint from [{}]", sourceNode);
-                long byteCount = download.copyCheckpoint(group.id(), getDownloadDirectory());
+                long byteCount = download.copyCheckpoint(getDownloadDirectory());
                 context.metrics()
                         .counter("tidemark.raft.checkpoint.received.bytes")
                         .increment((double) byteCount);

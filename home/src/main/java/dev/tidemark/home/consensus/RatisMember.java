@@ -1,6 +1,7 @@
 package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
 import dev.tidemark.transport.RoleContext;
@@ -327,7 +328,11 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     }
 
     private RaftPeer createPeer(MemberId id) {
-        NodeSpec node = context.getTopology().getNode(id.node());
+        return createPeer(context.getTopology(), id);
+    }
+
+    static RaftPeer createPeer(Topology topology, MemberId id) {
+        NodeSpec node = topology.getNode(id.node());
         String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
         return RaftPeer.newBuilder()
                 .setId(id.toString())

@@ -4,6 +4,7 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.home.api.GetNodesRequest;
 import dev.tidemark.home.api.RebuildStatus;
 import dev.tidemark.home.api.ReplicationStatus;
@@ -26,6 +27,7 @@ final class Leader {
     private static final Duration PROBE_BARRIER_INTERVAL = Duration.ofMillis(20);
 
     private final Duration probeBarrierInterval;
+    private final long epochId;
     private final Proposer proposer;
     private final FlowControl flowControl;
     private final Sequencer sequencer;
@@ -39,6 +41,7 @@ final class Leader {
         // Barriers are most of an idle log's CPU time, so their interval grows about twice as fast as timer_scale.
         probeBarrierInterval = Duration.ofNanos(2 * term.loop().scaleTimeout(PROBE_BARRIER_INTERVAL.toNanos()))
                 .minus(PROBE_BARRIER_INTERVAL);
+        epochId = term.epochId();
         proposer = new Proposer(term, applied, this::stopLeading);
         regions = new RegionMonitor(term.loop());
         flowControl = new FlowControl(term.loop(), timeline, term.settings(), regions.getSilenceTimeout());
@@ -116,6 +119,10 @@ final class Leader {
             }
         }
         return snapshot;
+    }
+
+    CompletableFuture<CatalogResponse> reseedRegions() {
+        return catalogService.changeCatalog(new ReseedPlanner(regions.listRecentStatuses(), epochId)::planCatalog);
     }
 
     CompletableFuture<RebuildStatus> describeRebuild(String indexName) {

@@ -20,6 +20,7 @@ import dev.tidemark.home.api.GetRebuildRequest;
 import dev.tidemark.home.api.GetReplicationRequest;
 import dev.tidemark.home.api.RemoveNodeRequest;
 import dev.tidemark.home.api.RemoveRegionRequest;
+import dev.tidemark.home.api.ReseedRequest;
 import dev.tidemark.home.api.SetReplicaCountRequest;
 import dev.tidemark.home.api.UpdateSettingsRequest;
 import dev.tidemark.home.api.WriteRequest;
@@ -75,6 +76,7 @@ public final class LeaderService {
         registerHandler(
                 GetReplicationRequest.class,
                 (current, _) -> current.describeReplication(context.node().name()));
+        registerHandler(ReseedRequest.class, (current, _) -> current.reseedRegions());
         registerHandler(GetRebuildRequest.class, (current, request) -> current.describeRebuild(request.indexName()));
         registerHandler(
                 CreateIndexRequest.class,

@@ -69,6 +69,16 @@ final class RegionMonitor {
                 .map(Report::status);
     }
 
+    /** Returns the recent report of each relay of every region, whatever its history. */
+    List<RegionStatus> listRecentStatuses() {
+        return reportsByRegion.keySet().stream()
+                .sorted()
+                .flatMap(region -> listReports(region).stream())
+                .filter(report -> getAge(report).compareTo(unreachableTimeout) <= 0)
+                .map(Report::status)
+                .toList();
+    }
+
     /** Returns the position that the region's most advanced relay has received. */
     long getReceivedSeqNo(String region) {
         return listUsableReports(region, recentReportAge).stream()
@@ -112,7 +122,10 @@ final class RegionMonitor {
         Long lagMs = computeLagMs(reports);
         State state;
         if (listUsableReports(region, unreachableTimeout).isEmpty()) {
-            state = State.UNREACHABLE;
+            boolean reseeding = listRecentStatuses().stream()
+                    .anyMatch(status ->
+                            status.region().equals(region) && !status.link().needsReseed());
+            state = reseeding ? State.BACKFILLING : State.UNREACHABLE;
         } else if (collectShardPositions(region, catalog).containsValue(-1L)) {
             state = State.BACKFILLING;
         } else {

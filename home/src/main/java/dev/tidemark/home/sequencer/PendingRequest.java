@@ -72,7 +72,7 @@ final class PendingRequest {
         return ++resultCount == results.length;
     }
 
-    void sendResponse() {
-        response.complete(new WriteResponse(List.of(results)));
+    void sendResponse(long epochId) {
+        response.complete(new WriteResponse(List.of(results), epochId));
     }
 }

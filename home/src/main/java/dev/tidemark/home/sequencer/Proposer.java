@@ -80,10 +80,8 @@ public final class Proposer {
         // The first batch of a cluster covers the unused positions from 1 on, so a stream from position 0 has no gap.
         open = new Proposal(applied.seqNo() + 1);
         nextSeqNo = applied.seqNo() == 0 ? term.settings().get(HomeSettings.FIRST_SEQ_NO) : open.firstSeqNo;
-        List<History.Epoch> epochs = new ArrayList<>(catalog.history().epochs());
-        epochs.add(new History.Epoch(term.epochId(), nextSeqNo));
-        proposeCatalog(
-                new Catalog(nextSeqNo, new History(epochs), catalog.topology(), catalog.indexes(), catalog.settings()));
+        History history = catalog.history().appendEpoch(term.epochId(), nextSeqNo);
+        proposeCatalog(new Catalog(nextSeqNo, history, catalog.topology(), catalog.indexes(), catalog.settings()));
     }
 
     /** Returns the newest proposed catalog, which may not be committed yet. */
@@ -116,11 +114,15 @@ public final class Proposer {
         }
     }
 
-    /** Proposes {@code next}, which must have the position {@link #getNextSeqNo}, in a batch of its own with a tick. */
+    /**
+     * Proposes {@code next} in a batch of its own with a tick. It must have the position {@link #getNextSeqNo}, except
+     * that the batch of a re-seed also covers unused positions before it.
+     */
     public CompletableFuture<@Nullable Void> proposeCatalog(Catalog next) {
         if (!open.records.isEmpty()) {
             sealProposal(false);
         }
+        nextSeqNo = Math.max(nextSeqNo, next.history().reseedSeqNo());
         catalog = next;
         addRecord(new CatalogRecord(next));
         CompletableFuture<@Nullable Void> committed = open.committed;

@@ -81,7 +81,7 @@ public final class Sequencer {
 
     public CompletableFuture<WriteResponse> executeWrites(WriteRequest writeRequest) {
         if (writeRequest.operations().isEmpty()) {
-            return CompletableFuture.completedFuture(new WriteResponse(List.of()));
+            return CompletableFuture.completedFuture(new WriteResponse(List.of(), term.epochId()));
         }
         PendingRequest request =
                 new PendingRequest(writeRequest.operations(), term.loop().getNanoTime());
@@ -215,7 +215,7 @@ public final class Sequencer {
             proposer.awaitCommit().thenRun(() -> {
                 unanswered.remove(request);
                 addPendingBytes(-request.getByteCount());
-                request.sendResponse();
+                request.sendResponse(term.epochId());
             });
         }
     }

@@ -47,14 +47,16 @@ final class Database implements AutoCloseable {
     private final ColumnFamilyHandle metadata;
     private final ColumnFamilyHandle sources;
 
-    Database(Path directory, StoreOptions options) throws RocksDBException {
+    Database(Path directory, StoreOptions options, boolean readOnly) throws RocksDBException {
         this.directory = directory;
         this.options = options;
         List<ColumnFamilyDescriptor> descriptors = List.of(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.metadata),
                 new ColumnFamilyDescriptor("metadata".getBytes(UTF_8), options.metadata),
                 new ColumnFamilyDescriptor("sources".getBytes(UTF_8), options.sources));
-        db = RocksDB.open(options.database, directory.toString(), descriptors, families);
+        db = readOnly
+                ? RocksDB.openReadOnly(options.database, directory.toString(), descriptors, families)
+                : RocksDB.open(options.database, directory.toString(), descriptors, families);
         metadata = families.get(1);
         sources = families.get(2);
     }

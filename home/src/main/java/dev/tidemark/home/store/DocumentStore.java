@@ -192,7 +192,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         corrupt.set(false);
         ioError = null;
         try (ReadOptions readOptions = new ReadOptions()) {
-            database = new Database(getDatabaseDirectory(), options);
+            database = new Database(getDatabaseDirectory(), options, false);
             state = database.readState(readOptions).orElse(emptyState);
             durablePosition = state.position();
         } catch (RocksDBException e) {

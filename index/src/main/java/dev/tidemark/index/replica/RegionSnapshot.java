@@ -26,9 +26,16 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
         return view.latestTick().seqNo();
     }
 
-    /** Returns whether state with {@code history}, applied through {@code seqNo}, contradicts the region's. */
-    boolean conflictsWith(History history, long seqNo) {
-        return history.conflictsWith(seqNo, view.latestCatalog().history(), getLatestSeqNo());
+    /**
+     * Returns whether state of {@code shard} with {@code history}, applied through {@code seqNo}, contradicts the
+     * region's. State from before its generation began belongs to a generation of the same number in another history.
+     */
+    boolean conflictsWith(ShardId shard, History history, long seqNo) {
+        return history.conflictsWith(seqNo, view.latestCatalog().history(), getLatestSeqNo())
+                || seqNo
+                        < findCurrentGeneration(shard)
+                                .map(Generation::beginSeqNo)
+                                .orElse(0L);
     }
 
     /** Returns the shards that either catalog places on this node. */

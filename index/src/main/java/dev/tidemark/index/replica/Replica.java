@@ -118,7 +118,7 @@ final class Replica {
     void update(int backfillWindowSize) {
         RegionSnapshot region = host.getRegion();
         if (feed.findPosition()
-                .filter(position -> region.conflictsWith(position.history(), position.seqNo()))
+                .filter(position -> region.conflictsWith(shard, position.history(), position.seqNo()))
                 .isPresent()) {
             scope.reportFailure(new IllegalStateException("its history conflicts with the region's"));
             return;
@@ -153,7 +153,7 @@ final class Replica {
         commits.forEach(keeper::addCommit);
         RegionSnapshot region = host.getRegion();
         if (commits.stream()
-                .anyMatch(commit -> region.conflictsWith(commit.state().history(), commit.getSeqNo()))) {
+                .anyMatch(commit -> region.conflictsWith(shard, commit.state().history(), commit.getSeqNo()))) {
             LOG.error("Shard {} discards its commits: their history conflicts with the region's", shard);
             keeper.retireCommits(_ -> true);
         }

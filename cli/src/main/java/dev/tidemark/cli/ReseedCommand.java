@@ -1,0 +1,93 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestTarget;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "reseed", description = "Replaces the data of every region with that of a restored or empty home.")
+final class ReseedCommand implements Callable<Integer> {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Far above the time in which a reachable region starts its backfill. */
+    private static final Duration UNREACHABLE_TIMEOUT = Duration.ofSeconds(30);
+
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    UrlOption gateway;
+
+    @Option(
+            names = "--discard-region-data",
+            required = true,
+            description = "Confirms that the regions lose every index and write that home lacks.")
+    boolean confirmed;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (!confirmed) {
+            throw new IllegalArgumentException("expected --discard-region-data without the value [false]");
+        }
+        PrintWriter output = spec.commandLine().getOut();
+        try (RestClient client = gateway.createClient()) {
+            RestTarget target = gateway.openTarget(client);
+            long seqNo = target.execute(RestRequest.create("POST", "/_reseed"))
+                    .requireJson()
+                    .required("seq_no")
+                    .asLong();
+            output.println("re-seeding at seq_no " + seqNo + "; it continues if this command is interrupted");
+            if (awaitRegions(target, seqNo, output)) {
+                return ExitCode.OK;
+            }
+            throw new IllegalStateException("the unreachable regions are re-seeded when they reconnect");
+        }
+    }
+
+    /** Prints each change of state. Returns false once only unreachable regions have been left for a while. */
+    private static boolean awaitRegions(RestTarget target, long seqNo, PrintWriter output)
+            throws IOException, InterruptedException {
+        Map<String, String> pendingStates = new TreeMap<>();
+        Map<String, String> printedStates = new TreeMap<>();
+        long progressNanos = System.nanoTime();
+        while (System.nanoTime() - progressNanos < UNREACHABLE_TIMEOUT.toNanos()) {
+            Thread.sleep(POLL_INTERVAL);
+            JsonNode replication = target.executeWithRetries(RestRequest.create("GET", "/_replication"), RETRY_TIMEOUT)
+                    .requireJson();
+            if (!replication.path("leader").isString()) {
+                continue;
+            }
+            pendingStates.clear();
+            replication.path("regions").forEachEntry((name, region) -> {
+                String state = "re-seeded";
+                if (region.path("watermark").asLong(0) < seqNo) {
+                    state = region.path("state").asString("");
+                    pendingStates.put(name, state);
+                }
+                if (!state.equals(printedStates.put(name, state))) {
+                    output.println(LiveDisplay.escapeControls(name + ": " + state));
+                }
+            });
+            if (pendingStates.isEmpty()) {
+                return true;
+            }
+            if (!pendingStates.values().stream().allMatch("unreachable"::equals)) {
+                progressNanos = System.nanoTime();
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.core.config.ClusterConfig;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.home.backup.Backup;
+import dev.tidemark.home.backup.LogNodeRestore;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(name = "restore", description = "Prepares the data directory of a stopped log node from a backup.")
+final class RestoreCommand implements Callable<Integer> {
+    /** The log node to prepare. */
+    static final class Target {
+        @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster's cluster.yaml.")
+        Path configFile;
+
+        @Option(names = "--name", required = true, paramLabel = "NAME", description = "The log node's name.")
+        String nodeName;
+
+        @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "The node's data directory.")
+        Path dataDirectory;
+
+        @Option(names = "--replace", description = "Renames the node's existing log directory, instead of failing.")
+        boolean replace;
+
+        @Option(
+                names = "--replace-topology",
+                description = "Takes the cluster's nodes from cluster.yaml, instead of the backup.")
+        boolean replaceTopology;
+    }
+
+    @Spec
+    CommandSpec spec;
+
+    @Option(names = "--from", required = true, paramLabel = "DIR", description = "The backup.")
+    Path backupDirectory;
+
+    @Option(names = "--verify-only", description = "Checks the files of the backup, and needs no other option.")
+    boolean verifyOnly;
+
+    @ArgGroup(exclusive = false)
+    @Nullable
+    Target target;
+
+    @Override
+    public Integer call() throws IOException {
+        if (verifyOnly == (target != null)) {
+            throw new ParameterException(
+                    spec.commandLine(), "expected either --verify-only, or --config, --name and --data-dir");
+        }
+        Backup backup = Backup.openBackup(backupDirectory);
+        PrintWriter output = spec.commandLine().getOut();
+        if (target == null) {
+            backup.verifyFiles();
+            output.println("verified " + BackupCommand.describeBackup(backup));
+        } else {
+            restoreNode(backup, target, output);
+        }
+        return ExitCode.OK;
+    }
+
+    /** The existing data is renamed only once its replacement is complete, and is never deleted. */
+    private static void restoreNode(Backup backup, Target target, PrintWriter output) throws IOException {
+        ClusterConfig config = ClusterConfig.readFile(target.configFile, KnownSettings.REGISTRY::validateValue);
+        NodeSpec node = config.topology().getNode(target.nodeName);
+        Path directory = target.dataDirectory.toAbsolutePath().resolve(Role.LOG.toString());
+        Path partial = directory.resolveSibling(Role.LOG + ".partial");
+        try (var _ =
+                DataDirectory.open(target.dataDirectory, new DataDirectory.Owner(config.clusterId(), node.name()))) {
+            if (Files.exists(directory) && !target.replace) {
+                throw new IllegalStateException(directory + " already exists; pass --replace to rename it");
+            }
+            IOUtils.rm(partial);
+            try {
+                long seqNo = new LogNodeRestore(backup, config, target.replaceTopology).writeDirectory(node, partial);
+                if (Files.exists(directory)) {
+                    Path replaced = directory.resolveSibling(
+                            Role.LOG + ".replaced-" + Instant.now().toEpochMilli());
+                    Files.move(directory, replaced);
+                    output.println("renamed the previous data to " + replaced);
+                }
+                Files.move(partial, directory, StandardCopyOption.ATOMIC_MOVE);
+                IOUtils.fsync(target.dataDirectory, true);
+                output.println("restored " + BackupCommand.describeBackup(backup));
+                output.println("log node [" + node.name() + "] continues after seq_no " + seqNo);
+            } finally {
+                IOUtils.rm(partial);
+            }
+        }
+    }
+}

@@ -1,0 +1,272 @@
+package dev.tidemark.cli;
+
+import static dev.tidemark.cli.TestCluster.HOME;
+import static dev.tidemark.cli.TestCluster.waitFor;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.config.Role;
+import dev.tidemark.home.backup.Backup;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestResponse;
+import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.rig.local.LocalClusterSpec;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Loses home's log in three ways, on one cluster, and follows the documented procedure after each. */
+class BackupIT {
+    private static final String REMOTE = "us-west";
+    private static final String TWO_SHARDS = "{\"settings\": {\"number_of_shards\": 2}}";
+
+    private static TestCluster cluster;
+    private static LocalCluster processes;
+    private static List<String> logNodes;
+
+    /** One response: the position of each document's last write. */
+    private record View(long watermark, int generation, Map<String, Long> seqNosById) {}
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = TestCluster.start("backup", LocalClusterSpec.builder().regionCount(2));
+        processes = cluster.getProcesses();
+        logNodes = processes.getTopology().listLogNodes();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void restoresABackupTakenUnderWritesAndReseedsTheRegions() throws IOException {
+        cluster.createIndex("items", TWO_SHARDS);
+        Map<String, Long> expected = new TreeMap<>();
+        long savedSeqNo = putDocument(expected, "items", "first");
+        Path backup = processes.getDirectory().resolve("backup");
+        CompletableFuture<String> command =
+                CompletableFuture.supplyAsync(() -> runCommand(0, "backup", "--url", getUrl(), "--to", backup));
+        for (int id = 0; !command.isDone(); id++) {
+            putDocument(expected, "items", "id" + id);
+        }
+        assertThat(command.join()).contains("created " + backup, "indexes [", "items");
+        long backupSeqNo = Backup.openBackup(backup).manifest().seqNo();
+        assertThat(backupSeqNo).isGreaterThanOrEqualTo(savedSeqNo);
+        expected.values().removeIf(seqNo -> seqNo > backupSeqNo);
+        View lost = writeLostRecords();
+
+        assertThat(restoreNode(1, backup, logNodes.getFirst(), "--replace")).contains("in use by another process");
+        logNodes.forEach(processes::killNode);
+        assertThat(restoreNode(1, backup, logNodes.getFirst())).contains("already exists", "--replace");
+        restoreNode(0, backup, logNodes.get(0), "--replace");
+        restoreNode(0, backup, logNodes.get(1), "--replace");
+        IOUtils.rm(getLogDirectory(logNodes.get(2)));
+        logNodes.forEach(node -> processes.startNode(node, false));
+
+        checkMismatch(HOME, "items", lost);
+        checkMismatch(REMOTE, "items", lost);
+        assertThat(putDocument(expected, "items", "after-restore")).isGreaterThan(lost.watermark());
+        checkRefusedFreshness("items");
+
+        processes.cutRegion(REMOTE);
+        waitFor("the re-seed").until(() -> send(HOME, "POST", "/_reseed", "").status() == 202);
+        awaitReseed(HOME, "items", lost, expected);
+        checkMismatch(REMOTE, "items", lost);
+        processes.heal();
+        awaitReseed(REMOTE, "items", lost, expected);
+        assertThat(send(REMOTE, "GET", "/lost/_count", "").status()).isEqualTo(404);
+        checkLiveCluster("items", expected);
+    }
+
+    @Test
+    void reseedsTheRegionsFromAnEmptyHome() throws IOException {
+        cluster.createIndex("books", TWO_SHARDS);
+        for (int id = 0; id < 50; id++) {
+            putDocument(new TreeMap<>(), "books", "old" + id);
+        }
+        View lost = readCurrentView(REMOTE, "books");
+
+        logNodes.forEach(processes::killNode);
+        logNodes.forEach(node -> processes.startNode(node, true));
+        checkMismatch(REMOTE, "books", lost);
+        cluster.execute(HOME, "PUT", "/books", "{}");
+        Map<String, Long> expected = new TreeMap<>();
+        assertThat(putDocument(expected, "books", "new")).isLessThan(lost.watermark());
+        checkRefusedFreshness("books");
+        checkMismatch(REMOTE, "books", lost);
+
+        assertThat(runCommand(2, "reseed", "--url", getUrl())).contains("--discard-region-data");
+        CompletableFuture<String> command = CompletableFuture.supplyAsync(
+                () -> runCommand(0, "reseed", "--url", getUrl(), "--discard-region-data"));
+        awaitReseed(REMOTE, "books", lost, expected);
+        assertThat(command.join()).contains(HOME + ": re-seeded", REMOTE + ": re-seeded");
+        checkLiveCluster("books", expected);
+    }
+
+    @Test
+    void recoversALostMajorityFromTheSurvivor() throws IOException {
+        cluster.createIndex("orders", TWO_SHARDS);
+        Map<String, Long> expected = new TreeMap<>();
+        putDocument(expected, "orders", "first");
+        readCurrentView(REMOTE, "orders");
+        String survivor = cluster.findLeader();
+
+        logNodes.forEach(processes::killNode);
+        for (String node : logNodes) {
+            if (!node.equals(survivor)) {
+                IOUtils.rm(getLogDirectory(node));
+                copyDirectory(getLogDirectory(survivor), getLogDirectory(node));
+            }
+        }
+        logNodes.forEach(node -> processes.startNode(node, false));
+
+        checkLiveCluster("orders", expected);
+    }
+
+    /** Makes changes that the backup lacks, among them a rebuild, and returns the resulting view of every region. */
+    private static View writeLostRecords() throws IOException {
+        cluster.createIndex("lost", "{}");
+        cluster.execute(HOME, "DELETE", "/items/_doc/first", "");
+        putDocument(new TreeMap<>(), "items", "lost");
+        cluster.execute(HOME, "POST", "/items/_rebuild", "{\"settings\": {\"number_of_shards\": 3}}");
+        for (String region : cluster.listRegions()) {
+            waitFor("the cutover").until(() -> readView(region, "items").generation() == 2);
+        }
+        View view = readCurrentView(HOME, "items");
+        assertThat(readCurrentView(REMOTE, "items")).isEqualTo(view);
+        return view;
+    }
+
+    /** Sends no write, so the region must notice the mismatch while it is idle. */
+    private static void checkMismatch(String region, String index, View lost) throws IOException {
+        waitFor("the mismatch in " + region)
+                .until(() -> cluster.execute(region, "GET", "/_replication", "")
+                        .at("/regions/" + region + "/history_mismatch")
+                        .asBoolean(false));
+        for (var _ : processes.getEndpoints().getRegion(region).gateways()) {
+            waitFor("the stale label")
+                    .until(() -> cluster.execute(region, "GET", "/" + index + "/_count", "")
+                            .requiredAt("/_replication/stale")
+                            .asBoolean());
+        }
+        waitFor("the health problem")
+                .until(() -> cluster.execute(region, "GET", "/_cluster/health", "")
+                        .toString()
+                        .contains("history of home conflicts"));
+        assertThat(readView(region, index)).isEqualTo(lost);
+        assertThat(Files.readString(processes.getLogFile(region + "-1"))).contains("history of home differs");
+    }
+
+    private static void checkRefusedFreshness(String index) throws IOException {
+        assertThat(runCommand(0, "status", "--url", getUrl())).containsPattern(REMOTE + " +mismatch");
+        assertThat(send(REMOTE, "GET", "/" + index + "/_count?min_watermark=1", "")
+                        .status())
+                .isEqualTo(412);
+        assertThat(send(REMOTE, "POST", "/" + index + "/_refresh", "").status()).isEqualTo(504);
+        cluster.execute(HOME, "PUT", "/" + index + "/_doc/unseen", "{}");
+        assertThat(send(REMOTE, "DELETE", "/" + index + "/_doc/unseen?refresh=true", "")
+                        .describe())
+                .contains("504", "is saved");
+    }
+
+    /** Every read must succeed at the first attempt, with either the old state or the whole new one. */
+    private static void awaitReseed(String region, String index, View lost, Map<String, Long> expected) {
+        View reseeded = waitFor("the re-seed of " + region)
+                .ignoreNoExceptions()
+                .until(() -> readView(region, index), view -> !view.equals(lost));
+        assertThat(reseeded.seqNosById()).isEqualTo(expected);
+        assertThat(reseeded.watermark()).isGreaterThan(lost.watermark());
+        assertThat(reseeded.generation()).isGreaterThan(lost.generation());
+    }
+
+    private static void checkLiveCluster(String index, Map<String, Long> expected) throws IOException {
+        processes.awaitGreen(TestCluster.TIMEOUT);
+        putDocument(expected, index, "last");
+        for (String region : cluster.listRegions()) {
+            assertThat(readCurrentView(region, index).seqNosById()).isEqualTo(expected);
+        }
+        assertThat(runCommand(1, "reseed", "--url", getUrl(), "--discard-region-data"))
+                .contains("reseed_conflict_exception");
+    }
+
+    private static long putDocument(Map<String, Long> seqNosById, String index, String id) throws IOException {
+        long seqNo = cluster.executeWithRetries(HOME, "PUT", "/" + index + "/_doc/" + id, "{}")
+                .required("_seq_no")
+                .asLong();
+        seqNosById.put(id, seqNo);
+        return seqNo;
+    }
+
+    private static View readCurrentView(String region, String index) throws IOException {
+        cluster.executeWithRetries(region, "POST", "/" + index + "/_refresh", "");
+        return readView(region, index);
+    }
+
+    private static View readView(String region, String index) throws IOException {
+        JsonNode response =
+                cluster.execute(region, "GET", "/" + index + "/_search?size=10000&seq_no_primary_term=true", "");
+        Map<String, Long> seqNosById = new TreeMap<>();
+        response.requiredAt("/hits/hits")
+                .forEach(hit -> seqNosById.put(
+                        hit.required("_id").asString(), hit.required("_seq_no").asLong()));
+        JsonNode label = response.required("_replication");
+        return new View(
+                label.required("watermark").asLong(),
+                label.required("generation").asInt(),
+                seqNosById);
+    }
+
+    private static RestResponse send(String region, String method, String path, String body) throws IOException {
+        return cluster.getTarget(region).execute(RestRequest.create(method, path, body));
+    }
+
+    private static String restoreNode(int expectedExitCode, Path backup, String node, String... options) {
+        Path config = processes.getDirectory().resolve("cluster.yaml");
+        List<Object> arguments = new ArrayList<>(List.of("restore", "--from", backup, "--config", config));
+        arguments.addAll(
+                List.of("--name", node, "--data-dir", getLogDirectory(node).getParent()));
+        arguments.addAll(List.of(options));
+        return runCommand(expectedExitCode, arguments.toArray());
+    }
+
+    private static String runCommand(int expectedExitCode, Object... arguments) {
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output, true);
+        int exitCode = Tidemark.createCommandLine()
+                .setOut(writer)
+                .setErr(writer)
+                .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
+        assertThat(exitCode).as(output.toString()).isEqualTo(expectedExitCode);
+        return output.toString();
+    }
+
+    private static String getUrl() {
+        return processes.getEndpoints().getRegion(HOME).gateways().getFirst().toString();
+    }
+
+    private static Path getLogDirectory(String node) {
+        return Path.of(processes.getEndpoints().getNode(node).dataDir(), Role.LOG.toString());
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}

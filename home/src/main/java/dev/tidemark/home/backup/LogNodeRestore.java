@@ -1,0 +1,93 @@
+package dev.tidemark.home.backup;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.ClusterConfig;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.HomeRole;
+import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.consensus.RestoredGroup;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.StoreCheckpoint;
+import dev.tidemark.home.store.StoreUpdate;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * Prepares the files of one log node from a backup. Equal components give every log node the same state and group.
+ *
+ * @param replacesTopology whether the nodes of {@code config} replace those of the backup
+ */
+public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replacesTopology) {
+    /** Creates {@code directory} for {@link HomeRole#start}, and returns the position after which the log continues. */
+    public long writeDirectory(NodeSpec node, Path directory) throws IOException {
+        Path checkpoint = directory.resolve("checkpoint");
+        backup.copyFiles(checkpoint);
+        AppliedState state;
+        UUID groupId = computeGroupId();
+        try (DocumentStore store = new DocumentStore(
+                directory.resolve(HomeRole.STORE_DIRECTORY),
+                config.topology(),
+                StoreCheckpoint.MEMORY_BYTES,
+                () -> {},
+                reason -> {
+                    throw new IllegalStateException(reason);
+                })) {
+            store.replaceState(checkpoint);
+            state = advanceState(store.getState(), groupId.getMostSignificantBits());
+            checkNode(node, state.catalog().topology());
+            store.writeUpdates(List.of(new StoreUpdate(state, null)));
+            // Unlike closing the store, a checkpoint reports a failed flush.
+            store.createCheckpoint(checkpoint);
+        }
+        IOUtils.rm(checkpoint);
+        new RestoredGroup(groupId, state.catalog().topology())
+                .writeMemberFiles(node.name(), directory.resolve(HomeRole.RAFT_DIRECTORY));
+        IOUtils.fsync(directory, true);
+        return state.seqNo();
+    }
+
+    private UUID computeGroupId() {
+        List<String> replacedNodes = replacesTopology
+                ? config.topology().nodes().stream().map(NodeSpec::name).toList()
+                : List.of();
+        return UUID.nameUUIDFromBytes((backup.manifest().id() + " " + replacedNodes).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /**
+     * Opens an epoch directly after the backup, so that every region that holds a later record has a conflicting
+     * history, and leaves its positions unused, so that no {@code seqNo} of the lost records is assigned again.
+     */
+    private AppliedState advanceState(AppliedState saved, long epochId) {
+        long seqNo = saved.seqNo() + History.SKIPPED_SEQ_NO_COUNT;
+        Catalog catalog = new Catalog(
+                seqNo,
+                saved.catalog().history().appendEpoch(epochId, saved.seqNo() + 1),
+                replacesTopology ? config.topology() : saved.catalog().topology(),
+                saved.catalog().indexes(),
+                saved.catalog().settings());
+        if (replacesTopology) {
+            catalog = new CatalogEditor(catalog, seqNo, config.settings().get(HomeSettings.REPLICAS_BY_REGION))
+                    .replaceGenerations(0);
+        }
+        Tick tick = new Tick(seqNo + 1, saved.tick().number() + 1, seqNo);
+        return new AppliedState(RestoredGroup.POSITION, tick.seqNo(), tick, catalog);
+    }
+
+    private static void checkNode(NodeSpec node, Topology topology) {
+        if (!topology.listLogNodes().contains(node.name())
+                || !topology.getNode(node.name()).equals(node)) {
+            throw new IllegalArgumentException("the backup has no log node [" + node.name()
+                    + "] with the configured roles, host and ports; its log nodes are " + topology.listLogNodes()
+                    + ". To restore onto other nodes, see the option --replace-topology");
+        }
+    }
+}

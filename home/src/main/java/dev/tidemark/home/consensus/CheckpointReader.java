@@ -1,0 +1,17 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.home.consensus.CheckpointProtocol.Chunk;
+import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
+import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
+import java.io.IOException;
+import java.util.UUID;
+
+/** Blocking access to the checkpoints of one log node. */
+public interface CheckpointReader {
+    Manifest createCheckpoint() throws IOException;
+
+    Chunk readChunk(ReadLogCheckpoint request) throws IOException;
+
+    /** Lets the log node delete the checkpoint. It may fail silently, because an idle checkpoint expires. */
+    void releaseCheckpoint(UUID checkpointId);
+}

@@ -1,0 +1,46 @@
+package dev.tidemark.home.leader;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.home.catalog.CatalogEditor;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Derives the catalog that re-seeds the regions. No log serves a position before that catalog, so each region meets a
+ * gap, and after it only generations that it must backfill. Its read point then passes from the old state to the new
+ * one as in a cutover (I8), and no replica applies records of both histories.
+ *
+ * @param statuses the recent reports of the relays
+ */
+record ReseedPlanner(List<RegionStatus> statuses, long epochId) {
+    Catalog planCatalog(CatalogEditor editor) {
+        if (statuses.stream().noneMatch(status -> status.link().needsReseed())) {
+            throw new ApiException(
+                    409, "reseed_conflict_exception", "no reachable region waits with another history than home's");
+        }
+        long seqNo = History.SKIPPED_SEQ_NO_COUNT
+                + statuses.stream()
+                        .mapToLong(status -> Math.max(
+                                status.link().receivedSeqNo(), status.point().seqNo()))
+                        .reduce(editor.seqNo(), Math::max);
+        int highestGeneration =
+                statuses.stream().flatMap(ReseedPlanner::streamGenerations).reduce(0, Math::max);
+        Catalog current = editor.catalog();
+        History history =
+                new History(current.history().appendEpoch(epochId, seqNo).epochs(), seqNo);
+        Catalog reseeded = new Catalog(seqNo, history, current.topology(), current.indexes(), current.settings());
+        return new CatalogEditor(reseeded, seqNo, editor.replicaCountsByRegion()).replaceGenerations(highestGeneration);
+    }
+
+    /** Covers all indexes, because one id can denote different indexes in two histories. */
+    private static Stream<Integer> streamGenerations(RegionStatus status) {
+        return Stream.concat(
+                status.generations().values().stream(),
+                status.replicas().values().stream()
+                        .flatMap(List::stream)
+                        .map(replica -> replica.shard().generation()));
+    }
+}

@@ -1,0 +1,195 @@
+package dev.tidemark.home.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.ClusterConfig;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.TestTopology;
+import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.consensus.CheckpointProtocol.Chunk;
+import dev.tidemark.home.consensus.CheckpointProtocol.FileEntry;
+import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
+import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
+import dev.tidemark.home.consensus.CheckpointReader;
+import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.StoreCheckpoint;
+import dev.tidemark.home.store.StoreUpdate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+    @TempDir
+    Path directory;
+
+    private Path checkpoint;
+    private Path backups;
+    private Path target;
+
+    /** Serves {@link #checkpoint}, whose files are all smaller than a chunk. */
+    private class DirectoryReader implements CheckpointReader {
+        @Override
+        public Manifest createCheckpoint() throws IOException {
+            return new Manifest(
+                    UUID.randomUUID(),
+                    listFiles(checkpoint).stream()
+                            .map(file -> new FileEntry(
+                                    file.getFileName().toString(), file.toFile().length()))
+                            .toList());
+        }
+
+        @Override
+        public Chunk readChunk(ReadLogCheckpoint request) throws IOException {
+            byte[] bytes = Files.readAllBytes(listFiles(checkpoint).get(request.fileIndex()));
+            CRC32C checksum = new CRC32C();
+            checksum.update(bytes);
+            return new Chunk(bytes, checksum.getValue());
+        }
+
+        @Override
+        public void releaseCheckpoint(UUID checkpointId) {}
+    }
+
+    @BeforeEach
+    void createCheckpoint() throws IOException {
+        checkpoint = directory.resolve("checkpoint");
+        backups = Files.createDirectory(directory.resolve("backups"));
+        target = backups.resolve("monday");
+        Catalog empty =
+                new Catalog(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
+        Catalog catalog = new CatalogEditor(empty, 3, Map.of())
+                .createIndex("items", Layouts.parseLayout(Json.MAPPER.createObjectNode(), null, Settings.DEFAULTS));
+        Tick tick = new Tick(6, 3, 3);
+        Batch batch = Batch.encodeRecords(List.of(new DocumentRecord.Put(5, 3, "id", 1, "{}".getBytes(UTF_8)), tick));
+        try (DocumentStore store = openStore(directory.resolve("store"))) {
+            store.writeUpdates(
+                    List.of(new StoreUpdate(new AppliedState(new LogPosition(4, 9), 6, tick, catalog), batch)));
+            store.createCheckpoint(checkpoint);
+        }
+    }
+
+    @Test
+    void describesItsContentsAndNeverOverwrites() throws IOException {
+        Backup.createBackup(new DirectoryReader(), target);
+        assertThatThrownBy(() -> Backup.createBackup(new DirectoryReader(), target))
+                .hasMessageContaining("already exists");
+
+        Backup backup = Backup.openBackup(target);
+        backup.verifyFiles();
+        assertThat(backup.manifest().seqNo()).isEqualTo(6);
+        assertThat(backup.manifest().indexNames()).containsExactly("items");
+        assertThat(listFiles(backups)).containsExactly(target);
+    }
+
+    @Test
+    void leavesNothingWhenTheSourceFails() throws IOException {
+        CheckpointReader reader = new DirectoryReader() {
+            @Override
+            public Chunk readChunk(ReadLogCheckpoint request) throws IOException {
+                assertThat(target).doesNotExist();
+                if (request.fileIndex() == 2) {
+                    throw new IOException("the log node is down");
+                }
+                return super.readChunk(request);
+            }
+        };
+
+        assertThatThrownBy(() -> Backup.createBackup(reader, target)).hasMessage("the log node is down");
+        assertThat(listFiles(backups)).isEmpty();
+        assertThatThrownBy(() -> Backup.openBackup(target)).hasMessageContaining("not a complete backup");
+    }
+
+    @Test
+    void refusesATableFileThatIsCorruptAtTheSource() throws IOException {
+        Path table = listFiles(checkpoint).stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .findFirst()
+                .orElseThrow();
+        flipBit(table);
+
+        assertThatThrownBy(() -> Backup.createBackup(new DirectoryReader(), target))
+                .hasMessageContaining(table.getFileName().toString());
+        assertThat(listFiles(backups)).isEmpty();
+    }
+
+    @Test
+    void namesEveryCorruptOrMissingFile() throws IOException {
+        Backup backup = Backup.createBackup(new DirectoryReader(), target);
+        for (Path file : listFiles(target.resolve("store"))) {
+            byte[] original = Files.readAllBytes(file);
+            if (original.length > 0) {
+                flipBit(file);
+                assertThatThrownBy(backup::verifyFiles).hasMessageContaining("corrupt file " + file);
+                assertThatThrownBy(() -> restoreNode(backup, TestTopology.TOPOLOGY, false))
+                        .hasMessageContaining("corrupt file " + file);
+            }
+            Files.delete(file);
+            assertThatThrownBy(backup::verifyFiles).hasMessageContaining(file.toString());
+            Files.write(file, original);
+        }
+        flipBit(target.resolve("manifest"));
+        assertThatThrownBy(() -> Backup.openBackup(target))
+                .hasMessageContaining("corrupt file " + target.resolve("manifest"));
+    }
+
+    @Test
+    void restoresOntoOtherNodesOnlyOnRequest() throws IOException {
+        Backup backup = Backup.createBackup(new DirectoryReader(), target);
+        Topology other = new Topology(
+                "ap", List.of(new NodeSpec("ap-1", "ap", List.of(Role.values()), "127.0.0.1", 1, 2, 3, Map.of())));
+        assertThatThrownBy(() -> restoreNode(backup, other, false)).hasMessageContaining("--replace-topology");
+
+        try (DocumentStore store = openStore(restoreNode(backup, other, true).resolve("store"))) {
+            Catalog catalog = store.getState().catalog();
+            assertThat(catalog.topology()).isEqualTo(other);
+            assertThat(catalog.getIndex("items").getActiveGeneration("ap").listReplicaNodes("ap", 0))
+                    .containsExactly("ap-1");
+        }
+    }
+
+    private Path restoreNode(Backup backup, Topology topology, boolean replacesTopology) throws IOException {
+        Path nodeDirectory = Files.createTempDirectory(directory, "node");
+        new LogNodeRestore(backup, new ClusterConfig("test", topology, Settings.DEFAULTS), replacesTopology)
+                .writeDirectory(topology.nodes().getFirst(), nodeDirectory);
+        return nodeDirectory;
+    }
+
+    private static DocumentStore openStore(Path storeDirectory) {
+        return new DocumentStore(
+                storeDirectory, TestTopology.TOPOLOGY, StoreCheckpoint.MEMORY_BYTES, () -> {}, _ -> {});
+    }
+
+    private static void flipBit(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[10] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    private static List<Path> listFiles(Path parent) throws IOException {
+        try (Stream<Path> files = Files.list(parent)) {
+            return files.sorted().toList();
+        }
+    }
+}
