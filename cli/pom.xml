@@ -34,6 +34,12 @@
       <version>3.10.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.opensearch</groupId>
+      <artifactId>rest-api-spec</artifactId>
+      <version>3.1.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
