@@ -48,7 +48,7 @@ at `write.min_rate`. No admission rule helps against a stall.
 - **The link's delay is measured**, as the minimum age of the newest record that a relay reports. It is a full round trip,
   and needs no clock in the region.
 - **Each shard's most advanced replica counts**, since the read point follows that one. With the slowest, one paused
-  node would throttle all writes. The price is that a slower second copy can fall behind during a long bulk load.
+  node would throttle all writes. A slower second copy has a limit of its own; see [failover.md](failover.md).
 - **Every log node keeps the timeline of applied positions**, so a new leader starts from the recent write rate and does
   not ramp up from the minimum.
 - **A record costs one write per KiB.** `write.min_rate` in plain writes would admit 2 GB/s of maximum-size documents.

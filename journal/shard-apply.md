@@ -25,8 +25,8 @@ The price: the data directory needs hard links, and a writer that uses soft dele
 code in `CommitFiles`.
 
 Every failure has one treatment: discard the writer, verify the commits, delete the corrupt ones, and start as after a
-restart. So a failed `fsync` is never retried on the same file. Lucene checks checksums only when it merges, so the
-newest commit is also verified in the background, at 8 MB/s on average.
+restart. So a failed `fsync` is never retried on the same file. The newest commit is also verified in the background,
+at 8 MB/s on average; [disk-faults.md](disk-faults.md) covers the checks on reads.
 
 ## Which ticks to open
 Of the ticks in its queue, a replica opens the one with the highest level, and then chooses again. That one rule skips

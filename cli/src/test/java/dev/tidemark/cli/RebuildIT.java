@@ -13,7 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rebuilds while documents change. Tiny chunks make each backfill last many round trips. */
+/**
+ * Rebuilds while documents change. Tiny chunks make each backfill last many round trips. The first index is loaded below
+ * {@code seq_no} 2^31, and the later writes cross it.
+ */
 class RebuildIT {
     private static final String REMOTE = "us-west";
 
@@ -26,6 +29,7 @@ class RebuildIT {
                 LocalClusterSpec.builder()
                         .regionCount(2)
                         .indexNodeCount(4)
+                        .setting("log.first_seq_no", Long.toString((1L << 31) - 1050))
                         .setting("backfill.chunk_bytes", "400b")
                         .setting("backfill.window_chunks", "2")
                         .setting("index.commit_interval", "500ms"));
