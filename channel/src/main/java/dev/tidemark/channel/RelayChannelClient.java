@@ -173,10 +173,14 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
             List<Source> compatible = liveRelays.stream()
                     .filter(relay -> !relay.conflictsWith(history, seqNo))
                     .toList();
-            if (compatible.size() < liveRelays.size() && !historyMismatch) {
+            // The relays pass a re-seed at slightly different times, which is no error.
+            boolean mismatch = liveRelays.stream()
+                    .anyMatch(relay ->
+                            !compatible.contains(relay) && relay.status().getHeadSeqNo() >= history.reseedSeqNo());
+            if (mismatch && !historyMismatch) {
                 LOG.error("a relay has a history that conflicts with that of {} at seqNo {}", filter, seqNo);
             }
-            historyMismatch = compatible.size() < liveRelays.size();
+            historyMismatch = mismatch;
             return compatible;
         }
 
