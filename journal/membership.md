@@ -52,3 +52,13 @@ assumed no shard ever moves. Reading the rule for them showed that an old holder
 any tick at or past the point, although a stalled point may be older than all of them; it now also needs a tick at or
 before the point. The fourth was an older bug: a restarted relay reported point 0, and an index node deleted an index that
 was in neither the catalog at 0 nor the latest, but was read at the real point.
+
+## Graceful shutdown
+
+`MembershipIT` saw no failed request in 122 s of changes and restarts, but its load uses few connections. A benchmark run
+(30,000 listings, 500 writes/s, 100 searches/s, nine processes sharing nine cores of an overloaded machine) lost 4 requests
+in one of three restarts. The gateway closed its idle connections 1 s after SIGTERM, while the client was still taking them
+from a large pool, one per request. It now waits until no connection has ended for 1 s. In the same run, requests to a
+gateway that had just started took up to 5.7 s, while its node spent 10.8 s on the index warm-up; none failed.
+
+The model with two ticks did not finish in 15 minutes.

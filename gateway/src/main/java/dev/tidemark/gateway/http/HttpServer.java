@@ -143,16 +143,21 @@ public final class HttpServer implements AutoCloseable {
 
     /**
      * Refuses new connections, and ends each open one with its next response. Closing an idle connection races with the
-     * client's next request, so only those that stay idle for a while are closed.
+     * client's next request, so that waits until no connection has ended for a while: the clients have then
+     * stopped taking connections from their pools.
      */
     @Override
     public void close() {
         stopping = true;
         listeners.close().awaitUninterruptibly();
-        if (!connections.newCloseFuture().awaitUninterruptibly(IDLE_CLOSE_DELAY.toMillis())) {
-            connections.forEach(
-                    channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.Event.CLOSE_IF_IDLE));
-            connections.newCloseFuture().awaitUninterruptibly(DRAIN_TIMEOUT.toMillis());
+        long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+        while (!connections.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            int previousCount = connections.size();
+            connections.newCloseFuture().awaitUninterruptibly(IDLE_CLOSE_DELAY.toMillis());
+            if (connections.size() == previousCount) {
+                connections.forEach(
+                        channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.Event.CLOSE_IF_IDLE));
+            }
         }
         ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }

@@ -18,6 +18,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -90,6 +91,25 @@ class HttpServerTest {
             assertThat(connection.readResponse().headers()).containsEntry("connection", "close");
             stopping.join();
         }
+    }
+
+    @Test
+    void keepsIdleConnectionsOpenWhileAClientUsesUpItsPool() throws Exception {
+        startServer(Map.of());
+        List<RawConnection> pool = new ArrayList<>();
+        for (int i = 0; i < 30; i++) {
+            pool.add(new RawConnection(server.getPort()));
+            pool.getLast().execute("GET /a/_doc/1", "");
+        }
+        Thread stopping = Thread.ofPlatform().start(server::close);
+
+        for (RawConnection pooled : pool) {
+            try (pooled) {
+                assertThat(pooled.execute("GET /a/_doc/1", "").status()).isEqualTo(200);
+            }
+            Thread.sleep(50);
+        }
+        stopping.join();
     }
 
     private double readGauge(String name) {
