@@ -11,7 +11,8 @@ but not compared with Netty's source.
 ## Fixed
 
 The tests of 1 to 3 and 5 to 7 failed before their fixes, and 4 was reproduced on Lucene alone. The consequences for a
-cluster come from reading; none was reproduced on real processes.
+cluster come from reading; none was reproduced on real processes. After the fixes, the inputs of 2, 4 and 6 got their
+errors from a local cluster, which stayed green.
 
 | | finding | consequence | fix and test |
 | --- | --- | --- | --- |
