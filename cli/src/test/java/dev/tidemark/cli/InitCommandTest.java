@@ -59,7 +59,7 @@ class InitCommandTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            --region east=a,b                      | expected 3 or 5 nodes with role [log], found 2
+            --region east=a,b                      | expected at least 3 with role [log] in region [east], found 2
             --region east=a,b,c --region eu=d      | expected at least 3 with role [relay] in region [eu], found 1
             --region east=a,b,c:9300               | --region east=a,b,c:9300: expected the host name
             --region east=a,b,c/indx               | expected one of [log, relay, index, gateway], got [indx]
