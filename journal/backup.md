@@ -48,3 +48,16 @@ All five were found by reading, before the code ran.
 ## The lost-majority procedure
 
 `BackupIT` follows the procedure of `docs/log-nodes.md` on real processes, on every build.
+
+## Measured
+
+One run, with two regions on nine cores of a busy machine, and a store of 202 MB that does not compress:
+
+| step | result |
+| --- | --- |
+| `backup` with a 48 MB heap, beside a bulk writer | 12.9 s, with the JVM's start, the flush and both verifications |
+| `restore`, three at once | 3.7 to 4.0 s |
+| `reseed`, with one node of the remote region killed and restarted during it | 19.2 s |
+| Reads of the remote region, from the restart of home to the end | 1,054, none failed; only the old count and the new one appeared |
+
+No store of several GB has been measured.
