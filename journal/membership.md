@@ -61,4 +61,8 @@ in one of three restarts. The gateway closed its idle connections 1 s after SIGT
 from a large pool, one per request. It now waits until no connection has ended for 1 s. In the same run, requests to a
 gateway that had just started took up to 5.7 s, while its node spent 10.8 s on the index warm-up; none failed.
 
+After the change, a run with three restarts under load, two of them of the leader, had no failed request. Writes through a
+gateway that had just started still took up to 4.7 s, which broke the 3 s lag limit for 597 checks. The machine's load average
+was about 100, so the share of the cold JVM in that is not known.
+
 The model with two ticks did not finish in 15 minutes.
