@@ -42,9 +42,13 @@ lag chart lay below 1 s and were empty, and one long field hid every other field
 ## OpenSearch's REST tests
 
 Run with only the index created on demand, 92 of 799 passed. Most failures were in a file's shared setup (one `ip` field
-stops every `terms` test) or came from a search that names no index. The runner now omits such fields and names the only index.
+stops every `terms` test) or came from a search that names no index. The runner now omits such fields and names the only
+written index, and 202 pass.
 
 Omitting `refresh_interval: -1` as well was a mistake: those tests assert that a write is not yet visible, which is a race
 against the next tick. They are expected failures instead.
 
 The tests found that `/_all/_refresh` had no route. The Node bulk helper calls it for `refreshOnCompletion: true`.
+
+The Java example first caught `OpenSearchException` to retry a 412, and passed because no run needed the retry. A direct test
+showed that the client throws `ResponseException` for that status.

@@ -4,11 +4,11 @@ import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.message.BasicHeader;
 import org.opensearch.client.opensearch.OpenSearchClient;
-import org.opensearch.client.opensearch._types.OpenSearchException;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.TransportOptions;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
+import org.opensearch.client.transport.httpclient5.ResponseException;
 
 /** Writes a listing through one region, and finds it in another. The arguments are the two gateway URLs. */
 public class ReadYourWrite {
@@ -46,7 +46,7 @@ public class ReadYourWrite {
             try {
                 return reader.search(search -> search.index(INDEX).query(query -> query
                         .match(match -> match.field("title").query(text -> text.stringValue("table")))), Listing.class);
-            } catch (OpenSearchException e) {
+            } catch (ResponseException e) {
                 // 412 means that the region has not reached seqNo within freshness_timeout.
                 if (e.status() != 412 || attempt == MAX_ATTEMPT_COUNT) {
                     throw e;

@@ -14,10 +14,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.opensearch.client.opensearch.OpenSearchClient;
-import org.opensearch.client.opensearch._types.OpenSearchException;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.TransportOptions;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
+import org.opensearch.client.transport.httpclient5.ResponseException;
 
 /** Runs copies of the client examples with their documented commands, against two regions that are 250 ms apart. */
 class ClientExamplesIT {
@@ -62,7 +62,7 @@ class ClientExamplesIT {
                             .addHeader("X-Tidemark-Min-Watermark", "1000000000")
                             .build());
 
-            assertThatExceptionOfType(OpenSearchException.class)
+            assertThatExceptionOfType(ResponseException.class)
                     .isThrownBy(() -> client.search(search -> search.index("absent"), Object.class))
                     .satisfies(failure -> assertThat(failure.status()).isEqualTo(412));
         }

@@ -141,7 +141,8 @@ class MonitoringIT {
             browser.submitText("#query", "table");
             browser.waitForText("#search-status", "1 hit in", "from us-east", "generation 1");
             browser.waitForText("#hits b", MARKUP);
-            browser.waitForText("#hits summary", "oak table " + MARKUP);
+            browser.waitForText("#hits summary", "oak table <img src=x", MARKUP);
+            browser.waitForText("#hits pre", Json.MAPPER.writeValueAsString("oak table " + MARKUP));
             browser.submitText("#query", "{\"query\": {\"<img src=x>\": {}}}");
             browser.waitForText("#hits", "HTTP 400", "<img src=x>");
             assertThat(browser.countElements("img, main script")).isZero();

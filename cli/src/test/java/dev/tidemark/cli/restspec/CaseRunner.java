@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Runs one YAML test. It supplies what the tests assume and Tidemark does only on request: it creates an index before
- * the first write to it, names the only written index in a search of all indexes, and passes the last write's {@code
+ * the first write to it, names the only written index in a search of all indexes, refreshes all indexes for a list, and passes the last write's {@code
  * _seq_no} to document reads, which are real-time in OpenSearch. {@link IndexDefinitions} adapts the definitions.
  */
 public final class CaseRunner {
@@ -103,6 +103,10 @@ public final class CaseRunner {
         }
         if (api.equals("indices.create") && expectedError.isEmpty()) {
             definitions.omitUnsupportedParts(arguments.path("index").asString(), arguments.path("body"));
+        }
+        if (api.equals("indices.refresh")
+                && RestSpec.listValues(arguments.path("index")).size() > 1) {
+            arguments.remove("index");
         }
         if (REAL_TIME_APIS.contains(api)) {
             arguments.put("min_watermark", lastSeqNo).put("freshness_timeout", "1m");
