@@ -1,5 +1,6 @@
 package dev.tidemark.rig.simulation;
 
+import java.util.function.LongPredicate;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -18,7 +19,8 @@ import java.util.Set;
 final class DurabilityChecker extends Checker {
     private final Map<String, Long> highestSyncedSeqNos = new HashMap<>();
     private final Map<String, Long> storedSeqNos = new HashMap<>();
-    private final Map<ReplicaId, Long> firstHeldSeqNos = new HashMap<>();
+    private final Map<ReplicaId, Long> openSeqNos = new HashMap<>();
+private final Map<ReplicaId, Long> firstHeldSeqNos = new HashMap<>();
     private final Set<String> damagedNodes = new HashSet<>();
 
     DurabilityChecker(Reference reference) {
@@ -62,7 +64,9 @@ final class DurabilityChecker extends Checker {
         }
     }
 
-    void recordHeldTick(ReplicaId replica, Tick tick) {
+    void recordShardOpening(ReplicaId replica) { openSeqNos.put(replica, getPointSeqNo(replica)); }
+
+void recordHeldTick(ReplicaId replica, Tick tick) {
         firstHeldSeqNos.merge(replica, tick.seqNo(), Math::min);
     }
 
@@ -74,10 +78,10 @@ final class DurabilityChecker extends Checker {
         }
     }
 
-    /** Returns whether the point places the shard elsewhere, and a node that it has moved to has held a tick up to it. */
+    /** Returns whether the replica was dropped at or before the point, and a successor has held a tick up to it. */
     private boolean hasMoved(ReplicaId replica, String region) {
         long pointSeqNo = getPointSeqNo(replica);
-        return !history.listHolders(region, replica.shard(), pointSeqNo).contains(replica.node())
+        return isDropped(replica, region, pointSeqNo)
                 && history.listCatalogSeqNosFrom(pointSeqNo).stream()
                         .flatMap(seqNo -> history.listHolders(region, replica.shard(), seqNo).stream())
                         .anyMatch(node -> !node.equals(replica.node())
@@ -85,7 +89,14 @@ final class DurabilityChecker extends Checker {
                                         <= pointSeqNo);
     }
 
-    private long getPointSeqNo(ReplicaId replica) {
+    /** A deletion that follows a drop may still be in progress when a later catalog places the replica again. */
+private boolean isDropped(ReplicaId replica, String region, long pointSeqNo) {
+ LongPredicate isPlacedAt = seqNo -> history.listHolders(region, replica.shard(), seqNo).contains(replica.node());
+ long openSeqNo = openSeqNos.getOrDefault(replica, pointSeqNo);
+ return !isPlacedAt.test(pointSeqNo) || history.listCatalogSeqNosFrom(openSeqNo).stream().anyMatch(seqNo -> seqNo > openSeqNo && seqNo <= pointSeqNo && isPlacedAt.test(seqNo - 1) && !isPlacedAt.test(seqNo));
+}
+
+private long getPointSeqNo(ReplicaId replica) {
         return points.getPoint(topology.getNode(replica.node()).region()).seqNo();
     }
 }

@@ -75,7 +75,8 @@ final class MemoryNodeStorage implements NodeStorage {
 
     @Override
     public ShardStorage openShard(ShardId shard, Layout layout, Consumer<Throwable> onFailure) {
-        return new MemoryShardStorage(
+        checkers.durability().recordShardOpening(new ReplicaId(node, shard));
+return new MemoryShardStorage(
                 this,
                 new ReplicaId(node, shard),
                 commitsByShard.computeIfAbsent(shard, _ -> new TreeMap<>()),
