@@ -29,6 +29,8 @@ a phase in which one tolerable fault *stays* failed 9 of the first 500 seeds. Se
 | 12 | A region stayed stale beside a healthy region. | It reached one log node, which had lost the others. That node answered every poll, so no relay looked for a detour, and writes and probes went only to it. | After 3 s without a leader, relays prefer a source that leads to one, and calls follow that route. |
 | 36, 692 | The same, with that fix, and in the third region too. | The current sources no longer retained the relay's position. The stalled one was at exactly that position, so it seemed to continue it and hid the gap. | A source that lags the others counts only while it has records that the relay lacks. |
 | 160 | A cutover waited 27 s for a replica on a full disk. | Each reopening made it a live, unfinished replica again, and restarted the wait. | A replica that has failed in this build counts again only when it is current. |
+| 797 | A region stayed at its old read point for good. | The end of a catch-up needs two copies. The second replica kept trying to copy from a peer that the relays reached and it did not. | An unresponsive peer is no copy source, so the replica runs its own backfill. |
+| 2374 | A region that was cut off lacked a shard after a power loss (I5). | A moved replica replayed from the beginning, committed its first tick, and then not for 5 s. The relays' replay floor could only rise, so they deleted the log after that commit. | The floor follows the replicas down too, and a replica commits as soon as it first holds the point. |
 
 Found by reading: a relay that resumed from a long pause took itself for current for 400 ms, and subscribed to home for
 its whole backlog. It now repeats its warm-up and catches up from a peer. After a pause under 5 s its old subscription
@@ -40,6 +42,22 @@ parser's own error.
 Two suspected weak spots produced no failure: replicas that hold ticks which the relays have not synced (full and slow
 disks), and a catch-up with one replica dead (a lasting fault after an outage).
 
+## What it can see
+One rule at a time was removed from the product, and seeds 1 to 100 were run.
+
+| removed rule | failing seeds | reported as |
+| --- | --- | --- |
+| A lag sample must be covered by the point | 83 | I6 |
+| A chunk skips ids that the live stream has written | 35 | I3 |
+| Two replies of an exchange must agree | 22 | I4, I5 |
+| A replica keeps a commit at the point | 8 | I5, a failed replica |
+| A gap during a backfill scans the copied ranges again | 2 | I4 |
+| Two empty registers give no floor | 1 | convergence |
+| The point waits for every shard of a new generation or index | 1 | I5 |
+| Relays keep the log from the replicas' commits | 1 | I5 |
+| A backfill is exact only past its highest mark | 0 | Redundant: a chunk is accepted only after the stream has passed its mark. |
+| Replies of an older incarnation are discarded | 0 | Too rare; `ExchangeClientTest` scripts it. |
+
 ## Bugs of the simulation itself
 - With the timeout lowered to 14 s as an experiment, 148 of 2,500 seeds were too slow. Most of those that were traced had lost a
   backfill request silently and waited 30 s. TCP loses a message only by breaking the connection, which fails the call,
@@ -47,3 +65,4 @@ disks), and a catch-up with one replica dead (a lasting fault after an outage).
   through a forwarder still waits for its timeout.
 - A delayed request created an index, or began a manual rebuild, after the check that should have waited for it.
 - A region was judged current by a record from before the lasting fault, while its relays still waited at a gap.
+- The I5 checker objected to the deletion of a replica that one catalog had dropped and a later one placed again.

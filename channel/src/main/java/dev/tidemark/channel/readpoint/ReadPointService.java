@@ -210,7 +210,7 @@ public final class ReadPointService implements RelayObserver {
         // I5: while home is unreachable, the log is the only way back to the point for a replica that restarts.
         long floorSeqNo = homeReachable
                 ? replicas.getReplayFloorSeqNo(context.getTopology().listNodes(region, Role.INDEX))
-                : 0;
+                : store.getPendingState().replayFloorSeqNo();
         store.raiseHints(point, Math.min(floorSeqNo, point.seqNo()));
         freshness.discardSamplesBefore(point);
         if (point.catalogSeqNo() > 0 && store.findCatalog(point.catalogSeqNo()).isEmpty()) {

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * What a relay stores for the read point. Every component only grows.
+ * What a relay stores for the read point. Every component but the replay floor only grows.
  *
  * @param tick the register's value
  * @param publishedTick a tick that a majority of the registers is known to have reached
@@ -39,7 +39,7 @@ record RegisterState(
                 incarnations,
                 votingSet,
                 Tick.selectNewer(publishedTick, otherPublishedTick),
-                Math.max(replayFloorSeqNo, otherReplayFloorSeqNo),
+                otherReplayFloorSeqNo,
                 voted);
     }
 

@@ -82,7 +82,7 @@ final class RegisterStore {
         }
     }
 
-    /** Raises the components that are safe at any older value. They wait for the next write. */
+    /** Raises the published tick and sets the replay floor. Both wait for the next write. */
     void raiseHints(Tick publishedTick, long replayFloorSeqNo) {
 
         pendingState = pendingState.raiseHints(publishedTick, replayFloorSeqNo);

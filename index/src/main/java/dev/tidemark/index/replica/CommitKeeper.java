@@ -46,6 +46,7 @@ final class CommitKeeper {
     private final List<Commit> obsoleteCommits = new ArrayList<>();
     private final Map<Long, Long> leaseExpiryNanos = new HashMap<>();
     private int runningTaskCount;
+    private boolean reachedPoint;
     private boolean writingPoint;
     private boolean writingProgress;
     private boolean scrubbing;
@@ -128,9 +129,12 @@ final class CommitKeeper {
 
     /** Commits the newest of {@code heldTicks} at or before the point, once per interval or if {@code urgent}. */
     void maybeCommitPoint(HeldTicks heldTicks, long pointSeqNo, boolean urgent) {
-        if (writingPoint || (!urgent && loop.getNanoTime() - nextPointCommitNanos < 0)) {
+        // The commit from which the replica has caught up may be older than the log that the relays keep (I5).
+        boolean reachesPoint = !reachedPoint && heldTicks.containsTick(pointSeqNo);
+        if (writingPoint || (!urgent && !reachesPoint && loop.getNanoTime() - nextPointCommitNanos < 0)) {
             return;
         }
+        reachedPoint |= reachesPoint;
         HeldTick held = heldTicks.findNewest(pointSeqNo).orElse(null);
         Commit previous = findExactCommit(pointSeqNo).orElse(null);
         if (held == null || (previous != null && previous.getSeqNo() >= held.getSeqNo())) {

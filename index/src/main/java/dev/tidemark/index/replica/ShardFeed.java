@@ -118,7 +118,7 @@ final class ShardFeed implements ShardApplier.Owner {
         } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
             RecoveryPlanner planner = new RecoveryPlanner(region, shard);
             if (!region.isPlacedHere(shard)
-                    || !planner.listCopySources(resumeSeqNo).isEmpty()
+                    || !listCopySources(planner).isEmpty()
                     || !planner.isBackfillRunner(getDocumentsDone())) {
                 LOG.info("Shard {} stops its backfill, which the region does not need from this replica", shard);
                 suspendApplier(applier, 0);
@@ -230,7 +230,7 @@ final class ShardFeed implements ShardApplier.Owner {
         }
         long now = context.loop().getNanoTime();
         RecoveryPlanner planner = new RecoveryPlanner(region, shard);
-        List<String> sources = planner.listCopySources(resumeSeqNo);
+        List<String> sources = listCopySources(planner);
         if (!sources.isEmpty()) {
             if (now - nextCopyNanos >= 0) {
                 startCopy(sources.get(context.random().nextInt(sources.size())));
@@ -244,6 +244,13 @@ final class ShardFeed implements ShardApplier.Owner {
                 && planner.isBackfillRunner(getDocumentsDone())) {
             startBackfill();
         }
+    }
+
+    /** A peer that the relays reach may be out of this node's reach. Waiting for it could stall the read point. */
+    private List<String> listCopySources(RecoveryPlanner planner) {
+        return planner.listCopySources(resumeSeqNo).stream()
+                .filter(context.endpoint()::isResponsive)
+                .toList();
     }
 
     private void startBackfill() {

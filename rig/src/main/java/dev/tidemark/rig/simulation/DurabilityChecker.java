@@ -1,6 +1,5 @@
 package dev.tidemark.rig.simulation;
 
-import java.util.function.LongPredicate;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * I5: a published point is synced on a majority of the relays, and no replica deletes the commit that leads back to
@@ -20,7 +20,7 @@ final class DurabilityChecker extends Checker {
     private final Map<String, Long> highestSyncedSeqNos = new HashMap<>();
     private final Map<String, Long> storedSeqNos = new HashMap<>();
     private final Map<ReplicaId, Long> openSeqNos = new HashMap<>();
-private final Map<ReplicaId, Long> firstHeldSeqNos = new HashMap<>();
+    private final Map<ReplicaId, Long> firstHeldSeqNos = new HashMap<>();
     private final Set<String> damagedNodes = new HashSet<>();
 
     DurabilityChecker(Reference reference) {
@@ -64,9 +64,11 @@ private final Map<ReplicaId, Long> firstHeldSeqNos = new HashMap<>();
         }
     }
 
-    void recordShardOpening(ReplicaId replica) { openSeqNos.put(replica, getPointSeqNo(replica)); }
+    void recordShardOpening(ReplicaId replica) {
+        openSeqNos.put(replica, getPointSeqNo(replica));
+    }
 
-void recordHeldTick(ReplicaId replica, Tick tick) {
+    void recordHeldTick(ReplicaId replica, Tick tick) {
         firstHeldSeqNos.merge(replica, tick.seqNo(), Math::min);
     }
 
@@ -90,13 +92,19 @@ void recordHeldTick(ReplicaId replica, Tick tick) {
     }
 
     /** A deletion that follows a drop may still be in progress when a later catalog places the replica again. */
-private boolean isDropped(ReplicaId replica, String region, long pointSeqNo) {
- LongPredicate isPlacedAt = seqNo -> history.listHolders(region, replica.shard(), seqNo).contains(replica.node());
- long openSeqNo = openSeqNos.getOrDefault(replica, pointSeqNo);
- return !isPlacedAt.test(pointSeqNo) || history.listCatalogSeqNosFrom(openSeqNo).stream().anyMatch(seqNo -> seqNo > openSeqNo && seqNo <= pointSeqNo && isPlacedAt.test(seqNo - 1) && !isPlacedAt.test(seqNo));
-}
+    private boolean isDropped(ReplicaId replica, String region, long pointSeqNo) {
+        LongPredicate isPlacedAt =
+                seqNo -> history.listHolders(region, replica.shard(), seqNo).contains(replica.node());
+        long openSeqNo = openSeqNos.getOrDefault(replica, pointSeqNo);
+        return !isPlacedAt.test(pointSeqNo)
+                || history.listCatalogSeqNosFrom(openSeqNo).stream()
+                        .anyMatch(seqNo -> seqNo > openSeqNo
+                                && seqNo <= pointSeqNo
+                                && isPlacedAt.test(seqNo - 1)
+                                && !isPlacedAt.test(seqNo));
+    }
 
-private long getPointSeqNo(ReplicaId replica) {
+    private long getPointSeqNo(ReplicaId replica) {
         return points.getPoint(topology.getNode(replica.node()).region()).seqNo();
     }
 }

@@ -76,7 +76,7 @@ final class MemoryNodeStorage implements NodeStorage {
     @Override
     public ShardStorage openShard(ShardId shard, Layout layout, Consumer<Throwable> onFailure) {
         checkers.durability().recordShardOpening(new ReplicaId(node, shard));
-return new MemoryShardStorage(
+        return new MemoryShardStorage(
                 this,
                 new ReplicaId(node, shard),
                 commitsByShard.computeIfAbsent(shard, _ -> new TreeMap<>()),
