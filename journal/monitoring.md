@@ -13,6 +13,8 @@ showed no lag or watermark at all, because relays own those gauges. Rebuild prog
 | One response for a whole region, with a `node` label | The gateway must merge the metric families of several expositions. One paused node delays or fails the scrape, and `up` says nothing about nodes. |
 | `/metrics?node=NAME`, and HTTP service discovery | Chosen. The gateway forwards text, each node has its own `up`, and discovery follows the membership. |
 
+Prometheus 2.42 with the example configuration discovered and scraped all 15 nodes of five regions, and evaluated every rule.
+
 The cost: a region is scraped through one address, which should be a load balancer.
 
 The gauges about all regions exist on the leader only, and are removed when its term ends. Otherwise a former leader would
