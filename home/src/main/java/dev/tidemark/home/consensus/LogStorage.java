@@ -133,6 +133,14 @@ final class LogStorage {
         }
     }
 
+    /** Throws if Ratis has failed to store its term. It only logs that, and then remains a candidate without an election. */
+    void checkTermFile(Group group) throws IOException {
+        Path file = getSegmentDirectory(group).resolve("raft-meta");
+        if (Files.size(file) == 0) {
+            throw new IOException("cannot write " + file + "; the disk may be full");
+        }
+    }
+
     void deleteLog() throws IOException {
         IOUtils.rm(getRatisDirectory());
         configurationFile.disk().deleteFile(configurationFile.name());

@@ -72,7 +72,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             openDisk();
         });
         context.loop().schedulePeriodically(CHECK_INTERVAL, () -> runStep(this::checkMember));
-        context.loop().schedulePeriodically(PURGE_INTERVAL, () -> runStep(this::purgeLog));
+        context.loop().schedulePeriodically(PURGE_INTERVAL, () -> runStep(this::maintainFiles));
     }
 
     Optional<RatisMember> findMember() {
@@ -235,11 +235,12 @@ final class MemberSupervisor implements LogRecovery.Listener {
         leaderDuties.checkLeadership(current);
     }
 
-    private void purgeLog() throws IOException {
+    private void maintainFiles() throws IOException {
         RatisMember current = member;
         if (current == null) {
             return;
         }
+        storage.checkTermFile(Objects.requireNonNull(current.getIdentity().group()));
         try {
             current.purgeLog(retention);
         } catch (IllegalStateException | IllegalArgumentException e) {

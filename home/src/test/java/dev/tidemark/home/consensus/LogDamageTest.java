@@ -99,6 +99,20 @@ class LogDamageTest {
     }
 
     @Test
+    void reopensTheLogWhenTheTermFileBecomesEmpty(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(10, 600);
+            Path file = cluster.listLogFiles(cluster.listFollowers().getFirst(), "raft-meta")
+                    .getFirst();
+            Files.write(file, new byte[0]);
+            await().until(() -> Files.size(file) > 0);
+            cluster.writeValues(10, 600);
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
     void survivesATornLastWriteOnEveryNode(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
             cluster.startAll();
