@@ -32,7 +32,11 @@ class DelayedDeliveryIT {
     private static final int WRITES_PER_SECOND = 10;
     private static final long LIVE_BITS_PER_SECOND = 8L * NOISE_BYTES * WRITES_PER_SECOND;
     private static final int STORED_DOCUMENT_COUNT = 120;
-    private static final Duration MAX_LAG = Duration.ofSeconds(3);
+
+    /** On four cores or fewer, a local cluster runs with {@code timer_scale: 5}, and its nodes compete for the CPU. */
+    private static final Duration MAX_LAG =
+            Duration.ofSeconds(3).multipliedBy(Runtime.getRuntime().availableProcessors() <= 4 ? 5 : 1);
+
     private static TestCluster cluster;
     private static LocalCluster processes;
 

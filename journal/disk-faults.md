@@ -1,0 +1,55 @@
+# Corrupt files and full disks
+
+## A flipped byte in a Lucene file
+Lucene has one checksum per file, and checks it only when it merges. Starts and peer copies already verified every file,
+but a byte that changed afterwards in postings, points or doc values could serve searches until the scrub came by: 30 s
+at the least, and an hour for 30 GB.
+
+| option | verdict |
+| --- | --- |
+| Scrub faster | The window stays proportional to the index size. |
+| Verify each block on its first use only | Misses the usual case: a page is evicted and read again from a failing disk. |
+| Checksums inside the files | Commits would no longer be standard Lucene indexes. |
+| **Checksums per 4 KB in memory, and a verification that expires** (chosen) | |
+
+Opening a file reads all of it, checks the footer and records the block checksums. A merge opens its result on its own
+thread, so a refresh reads only what it has just flushed. Each read then compares the block's epoch with the node's, and
+verifies the block if they differ.
+
+CPU µs per search of the standard mix, on 500,000 listings in 21 segments (630 MB, in the page cache), without network
+or gateway. The machine was shared, so the spread is wide; the variants ran side by side or alternately.
+
+| a verification expires | 1 thread | 4 threads |
+| --- | --- | --- |
+| No verification | 264, 252, 297 | 297, 265, 302, 310, 307, 311 |
+| Every 1,000 searches | 322, 335, 343 | 280, 338, 367 |
+| **Every 130 searches**, about 10 ms (chosen) | | 377, 367, 390 |
+| Every search | 336, 385, 322 | 393, 406, 402 |
+
+So the default costs about a fifth of the shard's search CPU, and opening 630 MB costs 0.15-0.2 s more. The guess was
+that computing checksums would dominate. It does not: most of the cost remains when verification is rare, so it is in the
+wrapper around each read. An input that reads the mapping itself could recover part of that. The cost to refreshes and
+merges has not been measured.
+
+A test flips bits in every file under an open reader, and demands the right results or an error that names the file. It
+found that Lucene's readers of packed values wrap the `IOException` in a plain `RuntimeException`, which would have given
+a 500 and left the replica in service.
+
+## Real ENOSPC
+The simulated disks cover neither Ratis nor RocksDB, so nodes were run on a `tmpfs` each, which was filled under load and
+freed again. Relays and index nodes stopped and healed by themselves. Three defects showed or followed from reading:
+
+- **A full disk made a log node discard its log.** Ratis writes its term file through a stream that renames the temporary
+  file on close, also after a failed write. The result is an empty file, which we took for corruption. One node then
+  rejoins as empty, but log nodes hold the same data and fill up together, and then none would have been left to lead. An
+  empty term file now counts as an old one, which every restart already assumes.
+- **An I/O error in the store halted the process.** Retrying the write would have blocked a leader without deposing it. The
+  store now declares itself unusable, the node leaves Raft, and it reopens the store at its durable position as after a
+  restart. The order matters: a store that cannot be opened has no durable position, and the log would look corrupt.
+- **An index node named only the replica's directory**, because the JDK's message has no path.
+
+Filling all three log nodes at once then found a fourth. A candidate that cannot store its term logs the error, ends its
+election thread and remains a candidate. The two nodes with the longest log did that, and the group had no leader a minute
+after the space was back. A node now checks every second that its term file is not empty, and otherwise restarts its Raft
+server.
+
