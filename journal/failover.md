@@ -46,7 +46,8 @@ While the slow node still counts as responsive this happens only once, or a heav
 A new index node used to stall on class loading at its first refresh and its first search. It now indexes 600 documents
 and runs 12 searches before it opens a replica, which took 1.7-2.5 s in the runs above. The temporary shard is on disk
 rather than in memory, so that the compiler sees the same input classes as later. This moves class loading out of the
-serving path; it is far too short to compile anything.
+serving path; it is far too short to compile anything. With eight nodes on two cores it took 10-20 s, so the replicas wait
+at most 3 s for it.
 
 ## A slower second copy
 Flow control follows each shard's fastest copy, so a slower one could fall behind without bound. Following the slowest

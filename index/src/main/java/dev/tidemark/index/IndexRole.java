@@ -38,6 +38,10 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     /** Applies to refreshes, merges and scans while there are no searches. */
     private static final Duration WRITER_VERIFICATION_INTERVAL = Duration.ofSeconds(1);
 
+    /** On a saturated machine, the replicas start beside the warm-up. */
+    private static final Duration MAX_WARM_UP_WAIT = Duration.ofSeconds(3);
+
+    private final long startNanos = System.nanoTime();
     private final List<ExecutorService> pools = new ArrayList<>();
     private final CompletableFuture<Void> warmedUp = new CompletableFuture<>();
     private final LuceneNodeStorage storage;
@@ -72,7 +76,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 storage.listShards(),
                 listener -> RelayRegionLink.start(context, view -> {
                     // The manager opens and reports no replica before its first view. Views repeat.
-                    if (warmedUp.isDone()) {
+                    if (warmedUp.isDone() || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
                         listener.accept(view);
                     }
                 }));
