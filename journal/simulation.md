@@ -13,7 +13,8 @@ None ran them together, and a process test explores one fault schedule in a minu
   They report through the scheduler, because a `CompletableFuture` or a task scope would swallow a thrown error.
 - **Each seed enables a random subset of the fault kinds,** so that some seeds pile up a few kinds.
 - **Cost.** 600 seeds took 207 s of CPU with the JVM's warm-up and a profiler, on a machine at load 50 or more: 0.35 s
-  each, against a goal of 0.2 s. The profile is flat (no method over 9%) and is mostly the protocols' own polling. Four
+  each. A later run of over 4,000 seeds without the profiler took 693 s, so under 0.18 s each.
+  The profile is flat (no method over 9%) and is mostly the protocols' own polling. Four
   seeds in five already use a `timer_scale` of 2 or 3.
 
 ## What it found
