@@ -45,6 +45,12 @@ region that is cut off needs no second command. Three rules were new:
 
 All five were found by reading, before the code ran.
 
+## A bug that the process test found
+
+The second run of `BackupIT` had a second `reseed` accepted right after the first. "Needs a re-seed" was inferred from a
+mismatch without a parent, which also describes a relay that is about to pass the gap. The relay now reports `reseeding`
+itself, and home disregards the reports of relays below its latest re-seed.
+
 ## The lost-majority procedure
 
 `BackupIT` follows the procedure of `docs/log-nodes.md` on real processes, on every build.

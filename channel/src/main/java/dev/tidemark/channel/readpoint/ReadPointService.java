@@ -291,7 +291,7 @@ public final class ReadPointService implements RelayObserver {
                 observed.findLagMs(loop.getNanoTime()),
                 generations,
                 link.withHistoryMismatch(
-                        historyMismatch || isSuperseded(point) || (link.historyMismatch() && !homeReachable)),
+                        historyMismatch || (link.historyMismatch() && !homeReachable), isSuperseded(point)),
                 replicas.getLiveReplicasByNode(),
                 readiness.listUnavailableNodes(replicas::isLive));
     }

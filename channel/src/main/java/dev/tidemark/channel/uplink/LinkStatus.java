@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param bulkWanBytes received from other regions on the bulk lane by this process
  * @param gapCount how often this relay's log has restarted past a gap
  * @param historyMismatch whether the parent's history conflicts with this relay's
+ * @param reseeding whether a re-seed that the read point has yet to pass resolves that mismatch
  */
 public record LinkStatus(
         @Nullable String parentNode,
@@ -23,15 +24,44 @@ public record LinkStatus(
         long liveWanBytes,
         long bulkWanBytes,
         long gapCount,
-        boolean historyMismatch) {
-
-    /** Returns whether the relay has another history than home, and no re-seed has reconnected it yet. */
-    public boolean needsReseed() {
-        return historyMismatch && parentRegion == null;
+        boolean historyMismatch,
+        boolean reseeding) {
+    public LinkStatus(
+            @Nullable String parentNode,
+            @Nullable String parentRegion,
+            List<String> routeToHome,
+            long receivedSeqNo,
+            long liveWanBytes,
+            long bulkWanBytes,
+            long gapCount,
+            boolean historyMismatch) {
+        this(
+                parentNode,
+                parentRegion,
+                routeToHome,
+                receivedSeqNo,
+                liveWanBytes,
+                bulkWanBytes,
+                gapCount,
+                historyMismatch,
+                false);
     }
 
-    public LinkStatus withHistoryMismatch(boolean mismatch) {
+    /** Returns whether the relay has another history than home, and no re-seed is replacing it. */
+    public boolean needsReseed() {
+        return historyMismatch && !reseeding;
+    }
+
+    public LinkStatus withHistoryMismatch(boolean conflicting, boolean superseded) {
         return new LinkStatus(
-                parentNode, parentRegion, routeToHome, receivedSeqNo, liveWanBytes, bulkWanBytes, gapCount, mismatch);
+                parentNode,
+                parentRegion,
+                routeToHome,
+                receivedSeqNo,
+                liveWanBytes,
+                bulkWanBytes,
+                gapCount,
+                conflicting || superseded,
+                superseded && !conflicting);
     }
 }

@@ -17,7 +17,11 @@ import java.util.stream.Stream;
  */
 record ReseedPlanner(List<RegionStatus> statuses, long epochId) {
     Catalog planCatalog(CatalogEditor editor) {
-        if (statuses.stream().noneMatch(status -> status.link().needsReseed())) {
+        // A report may predate the latest re-seed, which already covers every relay below it.
+        long reseedSeqNo = editor.catalog().history().reseedSeqNo();
+        if (statuses.stream()
+                .noneMatch(
+                        status -> status.link().needsReseed() && status.link().receivedSeqNo() >= reseedSeqNo)) {
             throw new ApiException(
                     409, "reseed_conflict_exception", "no reachable region waits with another history than home's");
         }
