@@ -53,3 +53,8 @@ election thread and remains a candidate. The two nodes with the longest log did 
 after the space was back. A node now checks every second that its term file is not empty, and otherwise restarts its Raft
 server.
 
+
+After that fix, the disks of a whole home region were filled for 12 s under 1,500 writes/s. The cluster was green at the
+first check, about 10 s after the space was back, with no restart; the benchmark found no wrong answer and no lost write,
+and `verify` was clean. On one node RocksDB itself failed, and the store was reopened; no automated test covers that yet.
+One limit remains: a replica whose write fails closes its readers, so a shard whose copies are all full answers 503 rather than stale.
