@@ -1,0 +1,50 @@
+# An audit from the client's side
+
+## The problem
+The tests of each module were written by the module's author, who shares its assumptions. The audit was written from the
+promises and the user documents alone, without reading `core`, `transport`, `channel`, `home`, `index` or `gateway`. It
+uses the HTTP client and the process and link controls of `rig`. Two tests also use what is visible from outside: file
+names in a data directory, and thread names.
+
+## Method, and what was rejected
+**Checking on the position axis.** A general linearizability checker searches over all orders of concurrent calls. Here
+a saved write names its position and a read names its watermark, so almost nothing needs a search. What remains is
+refusals (409, 410, 404, noop), which must fit some position between two bounds taken from real time, and writes with an
+unknown outcome. The sweep keeps every execution that fits. It is exponential in one document's unknown writes, so the
+workload allows four unresolved writes for each document and moves on to new documents. One weakness: two refusals with no
+acknowledged write or higher watermark between them are not ordered against each other.
+
+**Unknown outcomes.** Retrying with external versions until each write is known would make the check trivial, but would
+hide a write that is applied twice, and would not cover internal versions or `if_seq_no`. Each write is sent once. About
+3 to 5% of the writes of a run end unknown.
+
+**Counts and sums.** The per-document sweep yields bounds on each document's share of a total at each position. A first
+pass finds which unknown writes can have been applied at all, and a second pass without the others narrows the bounds.
+Bounds differ only between an applied unknown write and the next read of that document, so readers favour such documents.
+
+**Generations.** A label alone cannot show a mix. Each of eight layouts has a stop filter that keeps a different marker
+word, and a search scores each marker as one bit, so each hit names the layout that indexed it.
+
+**Lag.** A violation needs a read that was sent after the limit and lacked the write, or went a second without any
+answer. Timing the first covering response alone would blame the cluster for a pause of the auditor. The cost is that a lag
+between 3 and 4 s passes if the region answers nothing in that time. What an episode excuses is derived from the faults
+alone (paths to home, two nodes of a role), never from what the cluster reports, but it lasts until health is green.
+
+**A full disk** is `prlimit --fsize=0`, since mounting a small file system needs privileges. Writes fail with EFBIG, not
+ENOSPC, files can still be created, and the node's log cannot be written either.
+
+**Stalling only indexing** suspends the `index-live` threads through the JDK's debugger interface. Pausing the process
+would also stop its searches. **Clock skew** is libfaketime on one region, with the monotonic clock left alone.
+
+## Size
+A recorded history repeated 20 times (1.2 million writes, 350,000 reads) is read and checked in 43 s with a 1 GB heap and two
+threads, on a loaded machine. Reads share one object for each distinct document state.
+
+## Corrections to the audit itself
+- The report counted lag up to the start of the next episode, so a write just before a cut was charged to the episode
+  before: 13.8 s for a 2.6 s outage. It now stops at the episode's end. No check used that number.
+- A single-document get counted as proof that a region answers, though it needs one shard. It no longer does.
+- `DiskFaultIT` walked a live data directory, and failed when Lucene deleted a temporary file. The walk now tolerates that.
+- A node's exit on a full disk was excused while the documents allowed it. It is now a violation.
+
+## Findings
