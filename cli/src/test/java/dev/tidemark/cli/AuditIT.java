@@ -12,6 +12,11 @@ import org.junit.jupiter.api.Test;
 
 /** Short audits with fixed seeds. Their histories and logs are in {@code target/clusters/}. */
 class AuditIT {
+    /** The promises assume enough CPU for the load, and the larger load saturates two cores without any fault. */
+    private static final String LOAD_OPTIONS = Runtime.getRuntime().availableProcessors() > 4
+            ? "--write-rate=200"
+            : "--write-rate=30 --read-rate=6 --rebuild-interval=25s";
+
     @Test
     void keepsEveryPromiseUnderRandomFaults() throws IOException {
         Path directory = runAudit("audit", "--seed=1 --regions=2 --duration=60s --max-fault-duration=5s");
@@ -33,7 +38,8 @@ class AuditIT {
         Path directory = TestCluster.createEmptyDirectory(name);
         List<String> arguments = new ArrayList<>(List.of("audit", "--output=" + directory));
         arguments.addAll(List.of(options.split(" ")));
-        arguments.addAll(List.of("--write-rate=200", "--max-lag=" + TestCluster.MAX_LAG.toSeconds() + "s"));
+        arguments.addAll(List.of(LOAD_OPTIONS.split(" ")));
+        arguments.add("--max-lag=" + TestCluster.MAX_LAG.toSeconds() + "s");
         runCommand(arguments);
         return directory;
     }

@@ -36,8 +36,10 @@ class DiskFaultIT {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.start("disk-fault", LocalClusterSpec.builder().regionCount(1));
+        cluster = TestCluster.start(
+                "disk-fault", LocalClusterSpec.builder().regionCount(1).setting("store.memory", "16mb"));
         processes = cluster.getProcesses();
+        cluster.createIndex("filler", "{}");
     }
 
     @AfterAll
@@ -91,7 +93,14 @@ class DiskFaultIT {
     })
     void namesADamagedFileAndHealsFromItsPeers(String pathPattern, boolean torn) throws Exception {
         try (CheckedLoad load = new CheckedLoad(cluster, "items-" + indexCount++, HOME)) {
-            waitFor("a file " + pathPattern).until(() -> !listFiles(pathPattern).isEmpty());
+            // The store has no table file until its memtable has filled.
+            waitFor("a file " + pathPattern).until(() -> {
+                if (!listFiles(pathPattern).isEmpty()) {
+                    return true;
+                }
+                cluster.executeWithRetries(HOME, "POST", "/filler/_doc", "{\"text\": \"" + "x".repeat(500_000) + "\"}");
+                return false;
+            });
             load.awaitProgress();
             processes.killNode(NODE);
             Path file = listFiles(pathPattern).stream()
