@@ -48,3 +48,34 @@ threads, on a loaded machine. Reads share one object for each distinct document 
 - A node's exit on a full disk was excused while the documents allowed it. It is now a violation.
 
 ## Findings
+All runs were on one shared machine at a load average of 40 to 140, so the timings are upper bounds. Seeds 2 to 10 ran
+without the optimizing compiler, on nine cores.
+
+| seed | cluster and faults | episodes | result |
+| --- | --- | --- | --- |
+| 1 | 3 regions, 30 s | 1 | no violation |
+| 2, 3, 4 | 2 regions, every kind but `full_disk` and `long_pause` | 29 | no violation; finding 1 |
+| 5 | 2 regions; kill, pause, corrupt file, full disk | 10 | no violation |
+| 6 | 3 regions, `allow_recreate` | 8 | no violation |
+| 7 | 2 regions, faults up to 16 s, two catch-ups past retention | 6 | no violation |
+| 8 | 1 region, separate roles, disk faults and kills of the region | 18 | no violation |
+| 9, 10 | one pause of 65 s with `--dir`, and a second auditor with `--endpoints` | 1 | no violation |
+
+No run lost a write or gave a wrong answer. A killed or paused leader stopped writes for 0.6 to 1.0 s.
+
+1. **503 on surviving gateways during one pause** (seed 3). A node was paused 1.1 s after its region had turned green from
+   a full restart. Eight reads waited 2.0 s and failed, while others succeeded. By its author's account, one replica lacked
+   the tick, the other was paused, and the gateway spent its whole retry time waiting. It was fixed, and seeds 5 to 10
+   had no read error on a surviving gateway.
+2. **Lag of 4.4 s on a cold cluster, without a fault** (`AuditIT`, seed 1, six nodes on five cores). 87 writes from the
+   first seconds of traffic were late; later lag stayed under 2.8 s. The likely cause is cold JVMs. Open: the check and
+   the test are unchanged.
+3. **No return to green under overload** (`AuditIT`, seed 1, two cores, 200 writes/s and 120 reads/s). Two replicas stayed
+   behind for 120 s after a flapping link. The median lag was 3 to 4 s before the first fault, and flow control does not
+   act below `write.min_rate`, so the load exceeded the cores. The test was judged wrong: on four cores or fewer it now
+   sends 30 writes/s and 24 reads/s and rebuilds less often, with the same seed, faults and limits.
+4. **Slow return to green**, which no promise limits: 41 s after a wiped node restarted in the run of finding 2, and 19 s
+   after a pause in seed 1. The usual time was 5 to 14 s.
+
+Not covered here: power loss, slow disks, packet loss, partitions inside a region, five log nodes, membership changes,
+restore and re-seed, `_msearch`, and a second index in the same history.
