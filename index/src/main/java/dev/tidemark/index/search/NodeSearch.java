@@ -97,7 +97,7 @@ final class NodeSearch {
 
     private ShardSearchResponse executeQueries(Query query, Query hitQuery, HitOrder order) {
         AggregationCollector aggregations =
-                new AggregationCollector(search.aggregations(), limits.maxCollectedBuckets());
+                new AggregationCollector(search.aggregations(), limits.maxCollectedBuckets(), fetchBudget::addBuckets);
         if (!search.aggregations().isEmpty()) {
             // A pass of its own needs no scores, and leaves the pass for the hits free to prune.
             Weights weights = new Weights(query, ScoreMode.COMPLETE_NO_SCORES);

@@ -3,6 +3,7 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.index.search.SearchSettings;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
@@ -16,9 +17,10 @@ public final class AggregationCollector {
     private final BucketBudget budget;
     private final Accumulator.Bucket root;
 
-    public AggregationCollector(List<Aggregation> aggregations, int maxCollectedBuckets) {
+    /** {@code onBucketsAdded} receives the number of buckets that are about to be allocated, and may block. */
+    public AggregationCollector(List<Aggregation> aggregations, int maxCollectedBuckets, LongConsumer onBucketsAdded) {
         this.aggregations = new SubAggregations(aggregations);
-        budget = new BucketBudget(SearchSettings.MAX_COLLECTED_BUCKETS.key(), maxCollectedBuckets);
+        budget = new BucketBudget(SearchSettings.MAX_COLLECTED_BUCKETS.key(), maxCollectedBuckets, onBucketsAdded);
         root = this.aggregations.createBucket();
     }
 

@@ -12,7 +12,7 @@ public final class AggregationReducer {
     private boolean exact = true;
 
     public AggregationReducer(int maxBuckets, boolean typedKeys) {
-        this.budget = new BucketBudget(SearchSettings.MAX_BUCKETS.key(), maxBuckets);
+        this.budget = new BucketBudget(SearchSettings.MAX_BUCKETS.key(), maxBuckets, _ -> {});
         this.typedKeys = typedKeys;
     }
 
