@@ -78,6 +78,8 @@ final class DurabilityChecker extends Checker {
         if (history.listActiveShards(region, getPointSeqNo(replica)).contains(shard) && !hasMoved(replica, region)) {
             reportViolation(replica + " is deleted although the point " + getPointSeqNo(replica) + " reads it");
         }
+        // A deleted replica is no successor until it holds a tick again.
+        firstHeldSeqNos.remove(replica);
     }
 
     /** Returns whether the replica was dropped at or before the point, and a successor has held a tick up to it. */

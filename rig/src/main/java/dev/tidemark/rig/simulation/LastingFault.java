@@ -28,6 +28,7 @@ final class LastingFault {
     private static final Duration LONG_FAULT_DURATION = Duration.ofSeconds(65);
 
     private static final int LONG_FAULT_ODDS = 30;
+    private static final int MAX_ATTEMPT_COUNT = 10;
 
     private enum Kind {
         DEAD_NODE,
@@ -75,16 +76,23 @@ final class LastingFault {
                 .filter(region -> !listUnaffectedNodes(region).isEmpty())
                 .toList();
         long faultSeqNo = cluster.getHistory().getState().seqNo();
-        if (!cluster.waitUntil(() -> areRegionsCurrent(regions, faultSeqNo), Convergence.TIMEOUT)) {
-            throw createFailure("a region is not current");
-        }
-        List<IndexMetadata> indexes = listIndexes();
         FreshnessDemand demand = new FreshnessDemand(0, MAX_LAG, Duration.ZERO);
-        Duration duration = cluster.getRandom().nextInt(LONG_FAULT_ODDS) == 0 ? LONG_FAULT_DURATION : FAULT_DURATION;
-        // An index that a delayed request creates, or a shard that moves, need not be served at once.
-        if (cluster.waitUntil(() -> !isServing(Scenario.selectElement(cluster.getRandom(), regions), demand), duration)
-                && indexes.equals(listIndexes())) {
-            throw createFailure("a region has stopped serving fresh reads");
+        for (int attempt = 1; ; attempt++) {
+            if (!cluster.waitUntil(() -> areRegionsCurrent(regions, faultSeqNo), Convergence.TIMEOUT)) {
+                throw createFailure("a region is not current");
+            }
+            List<IndexMetadata> indexes = listIndexes();
+            Duration duration =
+                    cluster.getRandom().nextInt(LONG_FAULT_ODDS) == 0 ? LONG_FAULT_DURATION : FAULT_DURATION;
+            if (!cluster.waitUntil(
+                    () -> !isServing(Scenario.selectElement(cluster.getRandom(), regions), demand), duration)) {
+                break;
+            }
+            // An index that a delayed request creates, or a shard that moves, need not be served at once. The region
+            // must then become current again, and stay so.
+            if (indexes.equals(listIndexes()) || attempt == MAX_ATTEMPT_COUNT) {
+                throw createFailure("a region has stopped serving fresh reads");
+            }
         }
         LOG.info("ending the lasting fault");
         undoActions.forEach(Runnable::run);
