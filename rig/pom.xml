@@ -35,6 +35,15 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <!-- The JDK's HTTP server closes idle connections beyond 200 without notice. It reads this once per JVM. -->
+            <sun.net.httpserver.maxIdleConnections>100000</sun.net.httpserver.maxIdleConnections>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-enforcer-plugin</artifactId>
         <configuration>
           <rules>

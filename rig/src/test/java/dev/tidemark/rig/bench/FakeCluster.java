@@ -46,11 +46,6 @@ final class FakeCluster implements AutoCloseable {
 
     private final Defect defect;
 
-    static {
-        // By default the JDK's server closes every idle connection beyond 200, without a Connection: close header.
-        System.setProperty("sun.net.httpserver.maxIdleConnections", "100000");
-    }
-
     private final HttpServer server;
     private final Map<String, Document> documents = new TreeMap<>();
     private boolean indexExists;
