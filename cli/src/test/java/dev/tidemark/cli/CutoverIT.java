@@ -30,7 +30,7 @@ class CutoverIT {
 
     /** 21 rounds combine every node with every delay. A round takes about a minute on two cores. */
     private static final int ROUND_COUNT =
-            Integer.getInteger("tidemark.cutover.rounds", Runtime.getRuntime().availableProcessors() <= 4 ? 2 : 4);
+            Integer.getInteger("tidemark.cutover.rounds", 4);
 
     private static final long FIRST_SEQ_NO = (1L << 32) - 1500;
 

@@ -33,9 +33,8 @@ class DelayedDeliveryIT {
     private static final long LIVE_BITS_PER_SECOND = 8L * NOISE_BYTES * WRITES_PER_SECOND;
     private static final int STORED_DOCUMENT_COUNT = 120;
 
-    /** On four cores or fewer, a local cluster runs with {@code timer_scale: 5}, and its nodes compete for the CPU. */
-    private static final Duration MAX_LAG =
-            Duration.ofSeconds(3).multipliedBy(Runtime.getRuntime().availableProcessors() <= 4 ? 5 : 1);
+    /** No node fails while lag is measured, so the limit does not depend on {@code timer_scale}. */
+    private static final Duration MAX_LAG = Duration.ofSeconds(3);
 
     private static TestCluster cluster;
     private static LocalCluster processes;
