@@ -60,8 +60,7 @@ that gateway still executes old writes when it resumes. The tests that allow no 
 
 ## Left
 
-- Search memory on an index node is bounded per search (50 MB fetched, 500,000 buckets), not per node. On a gateway,
-  responses of index nodes count only once they are merged, and merging runs on the transport's threads.
+- On a gateway, responses of index nodes count only once they are merged, and merging runs on the transport's threads.
 - The limit on regular expressions is per aggregation, and a search may have 1,024 of those.
 - Ratis does not sync the directory after it creates or renames a segment. That relies on the file system making the
   entry durable with the file, as ext4 and XFS do.
@@ -72,3 +71,46 @@ that gateway still executes old writes when it resumes. The tests that allow no 
   object (three). `commitBarrier` and `isPossiblyCommitted` are used only by tests. The 40 largest matches of a search for
   duplicates were nearly all option declarations, constructors and test set-up.
 - `LeaderTerm`, `Segment` and `Frame` each name two unrelated classes.
+
+## A second pass: Netty, security, membership and backup
+
+Another reader compared `transport.netty` and `gateway.http` with the sources of Netty 4.2.21 (`transport`,
+`codec-http`) and 4.2.7 (`handler`; those of 4.2.21 were not available). All of this is from reading. Nothing was found that
+loses data or gives a wrong answer.
+
+**Fixed.** Large fetches already shared permits of the node, but each search thread could hold 500,000 buckets, about
+100 MB at an estimated 200 bytes each. A search with over 20,000 buckets now takes the same permit, so there is no lock
+order. `FetchBudgetTest` covers the waiting, not the heap. The cost: with a 1 GB heap such searches run one at a time, and a
+waiting search occupies its thread and notices its timeout only afterwards.
+
+**Assumptions that hold.**
+- Every handler that ends a buffer's path is a `SimpleChannelInboundHandler` and copies what it keeps.
+- `SslHandler`'s queue counts toward writability, and a drain is scheduled whenever a channel becomes writable, so no frame
+  is stranded. A close waits for `close_notify` only as long as configured.
+- A connection may change threads after its handshake: `deregister` runs after the current read, and `register` clears the
+  executors that the handlers' contexts have cached.
+- The HTTP decoder emits no last chunk for a truncated request, so a partial bulk never runs. It refuses `Content-Length`
+  together with `Transfer-Encoding`, and discards all input after an error. Decompression is the JDK's, in steps of 16 KB
+  that count against the size limit and the budget.
+- The key is checked on every request, before routing and before any of the body is kept. Every route that changes state
+  or exports the store needs `write` or `admin`, except `_refresh`. The transport and Raft ports need a client certificate.
+- A backup waits for a commit and then for the store, so it holds every acknowledged write. Restoring one backup twice
+  reuses positions, but each leader's random epoch makes the histories conflict.
+- `History.conflictsWith` is directional: it excuses a position before the *other* history's re-seed. Every caller in the
+  channel passes the follower as `this`, and `SegmentLog` serves nothing through the re-seed's tick from memory, from
+  disk or as a start point, so an excused follower always meets a gap. `Backfill` passes the chunk as `this`, which is
+  safe only because it refuses a mark below its own position.
+
+**Left.**
+- An `OutOfMemoryError` for a direct buffer in `Connection.drainQueue` is only logged by Netty. The frame is lost with
+  the connection open, and its bytes stay counted against the queue.
+- A read's permit ends before its response is serialized and sent, and a read at both limits takes up to twice its share.
+- A `deflate` body that names a preset dictionary decompresses to nothing, and is treated as no body.
+- Two backups at once through one gateway share a lease, so the first fails.
+- A restore does not renew the voting sets. A region that replaced a relay after the backup needs the manual steps in
+  `docs/backup.md`. No simulation or audit covers a restore.
+- `ParentSelector.conflictsWithAllPeers` needs a live peer, and every live peer must conflict. A relay that is behind the
+  end of a backup still follows a restored home if its peers are down, or if one of them is as far behind or empty. The
+  index nodes can then discard the region's newer state before anyone has confirmed a re-seed. Not reproduced.
+- Any node's certificate is trusted for every message and for the source that a frame names, also after its removal.
+- Not read: the relay replacement inside `MaxRegister`, `RegionReconciler`, the certificate authority, and Netty's epoll code.

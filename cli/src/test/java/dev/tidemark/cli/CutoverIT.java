@@ -29,8 +29,7 @@ class CutoverIT {
     private static final List<Integer> KILL_DELAYS_MILLIS = List.of(0, 60, 200, -1, 20, 120, 500);
 
     /** 21 rounds combine every node with every delay. A round takes about a minute on two cores. */
-    private static final int ROUND_COUNT =
-            Integer.getInteger("tidemark.cutover.rounds", 4);
+    private static final int ROUND_COUNT = Integer.getInteger("tidemark.cutover.rounds", 4);
 
     private static final long FIRST_SEQ_NO = (1L << 32) - 1500;
 

@@ -1,0 +1,70 @@
+# Changed fault tests, and a second reader's verdicts
+
+A fault test that is judged wrong must be replaced by one as strict, and someone who did not write the change checks
+that. The reader of these changes read code, logs and one recorded history, and ran unit tests, but started no cluster.
+
+## 1. The audit's load on small machines: was less strict, partly restored
+**Change.** On four cores or fewer, `AuditIT` sends 30 writes/s and 6 reads/s in place of 200 and 120, and rebuilds less
+often. On two cores of a machine at load 130, home had stayed yellow for 120 s after a 4 s flap.
+
+**Evidence.** The logs support saturation. Home was 3.5 to 5 s behind before the first fault, its watermark kept rising,
+and it alternated between `live` and `replaying` until the end. No replica was stuck. They do not show that two *idle*
+cores are too few. The run stopped after its second fault, so it never checked that no saved write was lost.
+
+**Verdict.** Demanding green from a cluster that cannot hold its load was wrong. But the change also removed 85% of the
+writes and 95% of the reads from every safety check, and overload is where races show. Small machines now run the original
+seed and load too, and only a timeout of the wait for green is tolerated. The recorded history meets that condition; the
+new case itself has not been run. Larger machines never changed. Still unchecked on small ones: recovery at 200 writes/s.
+
+## 2. The simulation's checkers: justified, two were too wide
+- **`checkShardDeletion`** once forbade deleting any replica of a shard that the point reads, which is wrong since shards
+  move. The exemption needs a successor that has held the point, but that record was never cleared: a node that had held
+  the shard, deleted it and was placed again counted while it was empty. A deletion now clears it.
+- **`isDropped`** excuses a deletion that is still in progress when a later catalog places the replica again. That is right,
+  since the node cannot recall it, and with the fix above another copy must exist. What remains: the excuse lasts until the
+  shard is next opened, and a successor whose disk was wiped still counts. `IsolatedPowerLoss` checks the outcome itself.
+- **A changed index list during a lasting fault** excused a stale read and also ended the observation, so any shard move
+  hid any failure. The region must now become current again and pass another observation.
+- **Waiting for a record from after the fault** before a region counts as current, and **for delayed requests**, moves the
+  start of a check and not its limit. As strict.
+- **A lost message fails its call.** This makes the model milder, but it matches `NettyTransport`, where a closed
+  connection fails its calls. Silent losses remain in the product (a full queue on the reply path, a forwarder), and the
+  model keeps only the second. Accepted.
+
+## 3. `CheckedLoad` and a paused gateway: as strict
+The first change, 4 s for every attempt, was less strict (see [the design review](design-review.md)). Now only requests
+to the gateway that the test itself has paused are abandoned, and they are still sent. Every other response is awaited as
+long as at first and is checked, and one that takes over 4 s is also a failure for the tests that allow none. Not
+checked: what the paused gateway answers to an abandoned read once it resumes. The audit's pauses cover that.
+
+## 4. `BenchmarkTest`'s idle connections: as strict, but the fix had no effect in a full run
+No assertion changed, and the client still reports a closed connection as a failed request. The guess fits the JDK's
+source: `ServerImpl.markIdle` closes a connection beyond 200 idle ones after a keep-alive response, and the client may open
+2,048. With the limit at 1, a test failed with `connection closed`. That confirms the mechanism, not that the
+original run reached 200.
+But the JDK reads the property once per JVM, and two other test classes of `rig` start that server too, so a static
+initializer in `FakeCluster` worked only if it ran first. The property is now in the module's Surefire configuration.
+
+## 5. The acceptance run on one machine: a valid test of the promise, but not as strict
+**Change.** The first run killed the leader at 5 s, `au-1` at 25 s and `au-3` at 45 s. The last two held the only copies
+of shard 1, and `au-1` had been back for 6 s and was still replaying. The region answered 503 and lagged 14.7 s, with no
+wrong answer. The replacement keeps the rate, the times and the limits, and kills `eu-3` third. The reader has this
+account only, not the runs' output.
+
+**Verdict.** The first run was wrong as a test of the 3 s limit. The targets cover one failed node at a time, and with no
+copy at the watermark, refusing is the only answer that keeps P2 and P3. The replacement still kills a leader, a relay
+and an index node, so it tests the stated criterion. It is weaker in one respect: no restarted copy ever has to serve alone,
+so a replica that never caught up would cost no request. The equally strict replacement keeps `au-3` and delays its kill
+until `au` is green, with a limit on that wait. That run is still to be done. Until then, report the first run beside the
+second: a restarted node was not current after 6 s, and a second failure in that time makes a shard unavailable.
+
+## 6. Limits that depended on the core count: less strict, restored
+- **`DelayedDeliveryIT`** allowed 15 s of lag on four cores or fewer, after 4.6 s was measured on two cores of a loaded
+  machine. The reason given was `timer_scale: 5`, but no node fails while that lag is measured, and the stored 6 MB cross
+  the link in about 7 s, so a rebuild that starved the live stream completely would have passed. The limit is 3 s again.
+  The load is unchanged, because nothing shows yet whether the CPU or the pacing caused the 4.6 s, and a smaller load
+  also means a slower link. The test has not passed on two cores.
+- **`CutoverIT`** ran two rounds there in place of four. That never killed the node that is only an index node, and never
+  killed before the cutover request. It runs four again, which takes about two more minutes on two cores.
+- **`AuditIT`** allows 15 s on small machines (`TestCluster.MAX_LAG`). It does kill nodes, and failure detection is five
+  times slower there, so that stays. Such a run is no evidence for the 3 s of P1.
