@@ -1,0 +1,67 @@
+# The first runs on separate machines
+
+## The goal
+
+30,000 saved writes/s and 4,500 searches/s for 5 minutes, on 2 million listings in five regions, with every lag under 3 s,
+on about 140 cores. The first commit that does this is to be tagged `baseline`. **No commit has done it yet, so there is
+no tag.** `284ac28` came closest.
+
+## Every attempt
+
+Steal is the CPU time that the hypervisor gave to other tenants, from `/proc/stat`.
+
+| | cores, shards | result | cause |
+| --- | --- | --- | --- |
+| 1 | 143, 6 | 25,400 writes/s, lag 16 s | The farthest region's 28 index cores were saturated, with search code still being compiled. |
+| 2 | 157, 6 | 26,400 writes/s, lag 7.6 s | Its WAN relay, which was also a gateway, lost 1.4 of 3 cores to steal. |
+| 3 | 152, 6 | 27,500 writes/s, lag 2.8 s | Index nodes at 90% of 6 cores. |
+| 4 | 162, 6 | 29,400 writes/s for 300 s, lag 2,998 ms, 1.8% refused | One node lost 1.4 of 6 cores. It still had idle cores: each shard's one apply thread was the limit. |
+| 5 | 170, 9 | Never started | The build had gained mandatory TLS minutes before, and the script hid the nodes' refusal. Eleven minutes were paid for. |
+| 6 | 170, 9 | 30,000 writes/s for 35 s | The leader, at 3.5 of 5 cores, lost up to 1.9. |
+| 7 | 195, 9 | 30,000 writes/s for 284 s with lag under 2.6 s, then 4.5 s | One node lost 3.4 of 8 cores. |
+| 8 | the same | Stopped after 15 s | The same node, now 4.1 of 8. |
+| 9 | that node replaced | Held 60 s | Five nodes lost 1.4 to 2.9 cores. |
+| 10 | 12 shards, 200 ms ticks | Held 95 s | Three nodes lost 3.2 to 5.1 of 8 cores. |
+
+The runs that finished showed no wrong answer. Together they cost 195 core-hours, about twice what was planned.
+
+## Wrong guesses
+
+- **"Tuned Lucene needs about 200 µs per write, so 140 cores leave a margin."** On these machines a copy costs 320 µs, and
+  six copies take 58 cores before any search. The margin on a node was about 2x, and steal reached that.
+- **"A larger rig is a safer rig."** Four regions hold one copy, so the slowest of 15 nodes throttles every writer. More
+  machines also mean more chances that one is slow within five minutes.
+- **"Another run will be luckier."** Steal rose through the morning. Attempts 8 to 10 should not have been made without
+  first measuring it on an idle minute of the cluster.
+
+## What to do next
+
+Make the write cheaper before trying again, because that is the only source of margin. In a profile of an index node that
+also searches, merges took 32% of the samples, the flush at each tick 21%, adding documents 10% and searches 34%. The
+flush and the first merges pay per term, for segments of a few hundred documents. Searching recent documents from memory
+and flushing once a second or less would remove most of both, and take the flush off the shard's serial path.
+
+## The rebuild from home
+
+Three regions, 162 cores, little steal, 30,000 writes/s: 130 s, a maximum lag of 7.5 s, and 28% of the writes refused.
+The simulation and the WAN emulator had predicted under 1 s. Two separate things happened.
+
+1. **CPU.** Home's own region backfills over the LAN without a limit. Its nodes went from 3.7 to 6.3 of 8 cores with 0.6
+   idle, its lag rose to 1.9 s, and flow control throttled the writers. A nice value gives live threads priority on a
+   core, but not over the merges that the backfill causes, and the new generation doubles the live work.
+2. **The link.** After home had finished, the distant regions had idle CPU and still stalled. The bulk lane alternated
+   between 2 and 22 MB/s on a 25 MB/s link, relays lost their parents every few seconds, and each change replayed.
+
+Not yet tested: these links share their cap equally among the sending hosts, and chunks come from *two* followers, which
+would leave the leader's live stream a third (67 Mbit/s) where it needs 105. Also, while writes are throttled the bulk
+lane takes the freed capacity, so the controller and flow control push against each other. The emulator has neither
+per-host shares nor TCP loss recovery, which is why it showed none of this. The next experiments are one chunk source per
+link, a fixed limit of 50 Mbit/s, and a bulk lane that pauses while flow control is limiting writes.
+
+## The kill test on one machine
+
+The first schedule killed the leader, then `au-1` (a relay that also held one copy of shard 1), then `au-3` (the other
+copy) when `au-1` had been back for 6 s and was still replaying. The shard had no current copy, so the region answered 503
+and its lag reached 14.7 s; no answer was wrong. That is two failures of one shard, which is not promised. The second
+schedule moved the third kill to another region and passed at 7,000 writes/s. `test-changes.md` judges it less strict,
+because no restarted copy has to serve alone. The strict form, killing `au-3` once its region is green, has not been run.
