@@ -9,6 +9,11 @@
   <artifactId>tidemark-channel</artifactId>
   <description>Segment files, subscriptions, relays, pacing and the read point</description>
 
+  <properties>
+    <!-- Surefire runs one test class at a time for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

@@ -11,6 +11,7 @@
 
   <properties>
     <it.fork.count>0.125C</it.fork.count>
+    <it.latency.fork.count>0.0625C</it.latency.fork.count>
   </properties>
 
   <dependencies>
@@ -45,13 +46,13 @@
   <build>
     <finalName>tidemark-cli</finalName>
     <plugins>
-      <!-- Runs the *IT classes, which start clusters of real processes. Each fork has about eight cores. -->
+      <!-- Runs the *IT classes, which start clusters of real processes. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
-          <forkCount>${it.fork.count}</forkCount>
+          <runOrder>reversealphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
@@ -62,11 +63,29 @@
           </environmentVariables>
         </configuration>
         <executions>
+          <!-- A cluster of cold JVMs saturates eight cores, so tests with a limit on latency get 16 cores a fork. -->
           <execution>
+            <id>latency</id>
             <goals>
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+            <configuration>
+              <groups>latency</groups>
+              <forkCount>${it.latency.fork.count}</forkCount>
+              <summaryFile>${project.build.directory}/failsafe-reports/latency-summary.xml</summaryFile>
+            </configuration>
+          </execution>
+          <execution>
+            <id>functional</id>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+            <configuration>
+              <excludedGroups>latency</excludedGroups>
+              <forkCount>${it.fork.count}</forkCount>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -9,6 +9,11 @@
   <artifactId>tidemark-home</artifactId>
   <description>Sequencer, Raft and the document store</description>
 
+  <properties>
+    <!-- Surefire runs one test class at a time for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
@@ -34,6 +39,12 @@
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>11.8.1</version>
+    </dependency>
+    <!-- Puts the log of a failed test into target/surefire-reports. -->
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

@@ -9,6 +9,11 @@
   <artifactId>tidemark-index</artifactId>
   <description>Lucene shards: apply, backfill and queries</description>
 
+  <properties>
+    <!-- Surefire runs one test class at a time for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

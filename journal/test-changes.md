@@ -68,3 +68,7 @@ second: a restarted node was not current after 6 s, and a second failure in that
   killed before the cutover request. It runs four again, which takes about two more minutes on two cores.
 - **`AuditIT`** allows 15 s on small machines (`TestCluster.MAX_LAG`). It does kill nodes, and failure detection is five
   times slower there, so that stays. Such a run is no evidence for the 3 s of P1.
+
+## Still needing a second reader
+- **Ports of `LogCluster` and `HomeRoleTest`** come from `TestPorts`, not from a released ephemeral port, and the tests that
+  limit latency get twice the cores. No assertion, timeout, load or seed changed. See [ci.md](ci.md).

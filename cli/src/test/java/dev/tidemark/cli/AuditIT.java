@@ -9,9 +9,11 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Short audits with fixed seeds. Their histories and logs are in {@code target/clusters/}. */
+@Tag("latency")
 class AuditIT {
     private static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() <= 4;
     private static final String RANDOM_FAULT_OPTIONS = "--seed=1 --regions=2 --duration=60s --max-fault-duration=5s";

@@ -22,10 +22,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** Delays records with a paused relay and with a capped link. */
+@Tag("latency")
 class DelayedDeliveryIT {
     private static final String REMOTE = "us-west";
     private static final int NOISE_BYTES = 50_000;

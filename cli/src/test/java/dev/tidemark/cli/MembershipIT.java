@@ -23,12 +23,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.JsonNode;
 
 /** Changes one running cluster step by step, under a load that tolerates no failed request. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("latency")
 class MembershipIT {
     private static final String INDEX = "listings";
     private static final String REMOTE = "us-west";

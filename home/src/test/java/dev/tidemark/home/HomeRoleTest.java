@@ -41,8 +41,6 @@ import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.netty.NettyTransport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -250,24 +248,12 @@ class HomeRoleTest {
     }
 
     private static Topology createTopology() throws IOException {
-        List<ServerSocket> sockets = new ArrayList<>();
         List<NodeSpec> nodes = new ArrayList<>();
         for (String name : List.of("log-1", "log-2", "log-3", "gateway")) {
-            ServerSocket transportSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-            ServerSocket raftSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-            sockets.addAll(List.of(transportSocket, raftSocket));
             List<Role> roles = List.of(LOG_NODES.contains(name) ? Role.LOG : Role.GATEWAY);
             nodes.add(new NodeSpec(
-                    name,
-                    "us",
-                    roles,
-                    "127.0.0.1",
-                    transportSocket.getLocalPort(),
-                    raftSocket.getLocalPort(),
-                    0,
-                    Map.of()));
+                    name, "us", roles, "127.0.0.1", TestPorts.reservePort(), TestPorts.reservePort(), 0, Map.of()));
         }
-        IOUtils.close(sockets);
         return new Topology("us", nodes);
     }
 }

@@ -8,14 +8,13 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.home.TestPorts;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,10 +101,7 @@ final class LogCluster implements AutoCloseable {
     }
 
     Node startNode(String name) throws IOException {
-        int port;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
+        int port = TestPorts.reservePort();
         InProcessEndpoint endpoint = new InProcessEndpoint(
                 new Address(name, Role.LOG),
                 peer -> Optional.ofNullable(endpoints.get(peer)).filter(_ -> isReachable(name, peer)));

@@ -1,0 +1,36 @@
+# Running every test on one machine
+
+## The problem
+The first complete run of `.ci/run` failed in a unit test, and nobody knew how long the tests on real processes take
+together. All numbers are single runs on one machine with 32 cores.
+
+## CPU is the limit
+Four forks of tests on real processes keep 65 to 95% of 32 cores busy. A test starts or restarts 3 to 16 JVMs and ends
+before they are warm: in the first 30 s of a run, the JIT compilers had used 168 CPU seconds, about 40% of what the busiest
+14 kinds of thread had. So more forks do not help. We kept the optimizing compiler, because the product runs with it.
+
+By mistake eight forks ran together for five minutes, since Failsafe 3.6 ignores `-DskipTests` (use `-DskipITs`). With 140 to
+440 runnable threads, no test saw a lost write or a wrong answer, and two exceeded the 3 s limit on lag:
+
+| test | under that overload | other runs |
+| --- | --- | --- |
+| `AuditIT`, seed 1 | 165 of 11,773 checks late, up to 4.3 s; an index node's warm-up took 9.9 s in place of 2 | passed at a load of 140 |
+| `DelayedDeliveryIT`, capped link | 5.7 s | passed beside three other forks |
+
+We read both as CPU starvation, but did not profile them. The weakness of a cold cluster in [audit.md](audit.md) remains.
+
+## The decision
+- The classes that limit latency (`AuditIT`, `DelayedDeliveryIT`, `MembershipIT`) have the tag `latency`, and run first with
+  one fork for 16 cores. The others run with one fork for 8. No limit, load or seed changed.
+- Forks are not pinned to cores: a cluster's start needs more than its share, and a test that waits needs less.
+- Reverse alphabetical order starts three of the longest classes early, and ends with short ones.
+- Independent modules build concurrently, and the unit tests of `channel`, `home` and `index` use one fork for 8 cores.
+
+## A timeout in `LogFaultSequenceTest`: cause not proven
+Under the overload, five log nodes did not all recover within 60 s of a restart. The module had no logger in its tests,
+so there is no log. About 90 repetitions of that start, kill and restart under the same load all recovered.
+
+One defect of the harness gives exactly this symptom. It chose each Raft port by binding port 0 and releasing it, and the
+server binds later, on another thread. Until then the kernel can assign the port again, and the loser retries forever.
+`TestPorts` now reserves ports outside the ephemeral range. A liveness bug in recovery or election is not excluded; if the
+timeout recurs, the nodes' logs are now in `home/target/surefire-reports`.
