@@ -22,12 +22,13 @@ Steal is the CPU time that the hypervisor gave to other tenants, from `/proc/sta
 | 8 | the same | Stopped after 15 s | The same node, now 4.1 of 8. |
 | 9 | that node replaced | Held 60 s | Five nodes lost 1.4 to 2.9 cores. |
 | 10 | 12 shards, 200 ms ticks | Held 95 s | Three nodes lost 3.2 to 5.1 of 8 cores. |
+| 11 | 204, 12 | 30,028 writes/s for 300 s, none refused; lag 3,326 ms; 2,322 searches refused | One index node lost 2.4 of 8 cores throughout, and the leader 1.3. |
 
-The runs that finished showed no wrong answer. Together they cost 195 core-hours, about twice what was planned.
+The runs that finished showed no wrong answer. Together they cost about 225 core-hours, over twice what was planned.
 
 ## Wrong guesses
 
-- **"Tuned Lucene needs about 200 µs per write, so 140 cores leave a margin."** On these machines a copy costs 320 µs, and
+- **"Tuned Lucene needs about 200 µs per write, so 140 cores leave a margin."** On these machines a copy of 9 shards costs 320 µs, and
   six copies take 58 cores before any search. The margin on a node was about 2x, and steal reached that.
 - **"A larger rig is a safer rig."** Four regions hold one copy, so the slowest of 15 nodes throttles every writer. More
   machines also mean more chances that one is slow within five minutes.

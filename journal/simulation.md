@@ -67,3 +67,20 @@ One rule at a time was removed from the product, and seeds 1 to 100 were run.
 - A delayed request created an index, or began a manual rebuild, after the check that should have waited for it.
 - A region was judged current by a record from before the lasting fault, while its relays still waited at a gap.
 - The I5 checker objected to the deletion of a replica that one catalog had dropped and a later one placed again.
+
+## The run of 100,000 seeds: 60 open failures
+
+Seeds 1 to 100,008 on commit `8ae621d`: 60 failed. None reported a wrong answer or a falling watermark; each is a loss of
+availability or progress. **None has been diagnosed**, so each is a bug in the product or in a checker. Replay one on that
+commit with `bin/tidemark simulate --first-seed SEED --seeds 1 --trace`; a later protocol change reshuffles the seeds.
+
+| failure | seeds |
+| --- | --- |
+| A region does not serve an index after a power loss | 16044, 58999, 70064, 78468, 89149, 99007 |
+| A replica is deleted although the read point uses it | 9456, 10038, 15617, 50598, 78950, 97873 |
+| No convergence after the faults have ended | 5544, 9971, 17760, 37235, 38313, 42171, 53822, 66653, 70471, 90098, 92995, 95641, 96924 |
+| No progress during another lasting fault | 13223, 21004, 22941, 27171, 31572, 35955, 37186, 40507, 55206, 60724, 76205, 88725, 94002, 94484, 97107, 97266 |
+| No progress while one pair of nodes cannot communicate | 6347, 26481, 27798, 31603, 33601, 47567, 50054, 56363, 60839, 63228, 65102, 67231, 69363, 71509, 75078, 75600, 78288, 81960, 85812 |
+
+In seed 5544 a catch-up has finished on one copy of each shard and the read point has not moved, because the
+other copy is still backfilling with every fault ended. The rule that waits for two copies is the first place to look.
