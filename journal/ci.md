@@ -34,3 +34,10 @@ One defect of the harness gives exactly this symptom. It chose each Raft port by
 server binds later, on another thread. Until then the kernel can assign the port again, and the loser retries forever.
 `TestPorts` now reserves ports outside the ephemeral range. A liveness bug in recovery or election is not excluded; if the
 timeout recurs, the nodes' logs are now in `home/target/surefire-reports`.
+
+## A race in `CatchUpIT`
+The next complete run took 21:29 and failed only in this class. One test limits a rebuild to 10 kbit/s, writes ten times
+the retention, and requires that the rebuild is still running when it cuts the link. The logs show the backfill ending
+after 14 s, just before the 50 writes with `refresh=true` did, so the test's precondition was a race. The limit also
+outlived the failure, and two later tests timed out under it, which cost four minutes. The rate is now 2 kbit/s, and is
+reset after every test.

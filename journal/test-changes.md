@@ -72,3 +72,5 @@ second: a restarted node was not current after 6 s, and a second failure in that
 ## Still needing a second reader
 - **Ports of `LogCluster` and `HomeRoleTest`** come from `TestPorts`, not from a released ephemeral port, and the tests that
   limit latency get twice the cores. No assertion, timeout, load or seed changed. See [ci.md](ci.md).
+- **`CatchUpIT`'s interrupted rebuild** runs at 2 kbit/s in place of 10 until the cut, so that it is still running then. The
+  assertions and timeouts are unchanged, including that over a tenth is copied. Less of the index is copied before the cut.

@@ -52,8 +52,9 @@ class CatchUpIT {
     }
 
     @AfterEach
-    void healLinks() {
+    void restoreLinks() throws IOException {
         cluster.getProcesses().heal();
+        setBackfillRate("0");
     }
 
     @Test
@@ -90,7 +91,8 @@ class CatchUpIT {
     void rebuildSurvivesAnOutagePastRetentionAndDoesNotBlockHome() throws IOException {
         ModelIndex index = new ModelIndex(cluster, "interrupted");
         index.verifyRegions();
-        setBackfillRate("10kbit");
+        // The rebuild takes about 70 s at this rate, and must outlast the writes, which take about 15 s.
+        setBackfillRate("2kbit");
         index.beginRebuild("{\"settings\": {\"number_of_shards\": 3}, \"source\": \"home\"}");
         writeTenRetentions();
         index.awaitRebuildProgress(REMOTE);
