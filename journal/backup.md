@@ -67,3 +67,24 @@ One run, with two regions on nine cores of a busy machine, and a store of 202 MB
 | Reads of the remote region, from the restart of home to the end | 1,054, none failed; only the old count and the new one appeared |
 
 No store of several GB has been measured.
+
+## A lagging relay could follow a restored home
+
+The rule that a relay ignores a source which conflicts with *all* its live peers was too weak. `RelayTreeTest` reproduced
+that a relay behind the end of the backup takes the restored history while both peers are down. With one peer as far behind
+or empty it did not reproduce, because the relay was not current and so copied from the third relay first. Index nodes take the highest tick of any relay, so they would have failed their replicas and
+discarded the commits, before anyone confirmed a re-seed. The check also ran only when a parent was selected, and not on an
+open stream or a start point.
+
+- **Relays.** Entering another epoch needs one live voting peer, and any peer that shares the relay's log can refuse it. The
+  read point is on two of three relays, so this is a quorum intersection. It is checked on each catalog that is appended.
+  The cost: a relay whose peers are both down stops at the next election. Its region publishes no point then anyway.
+- **Index nodes.** That argument fails once a relay has lost its disk while another is down. Requiring both peers would stop
+  a region at every election while one relay is dead. So each index node stores the history of its newest read point, at
+  most once a second, and sends it with each report. A relay whose log contradicts it gives that node no view, proposes no
+  point, and reports the mismatch, so that `reseed` is accepted. `ServedHistoryTest` covers it.
+- The same check closes a second path to a discard: an index node that restarted after a re-seed could take its first view
+  from a relay that had yet to pass that re-seed.
+
+Not covered: a backup that ends within the last second of a region's state, if that region also loses two relays' disks
+and every index node restarts.

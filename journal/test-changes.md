@@ -77,3 +77,10 @@ second: a restarted node was not current after 6 s, and a second failure in that
 
 Second reading of both: as strict. The failed assertion was the test's precondition, that the rebuild is still running at
 the cut, and a slower backfill is nearer to the scenario. The other changes touch only ports and the cores per test.
+
+## `RelayTreeTest.waitsForRestartingRelayThatHoldsThePosition`
+
+Its set-up let one empty relay skip a gap while both peers were down, which a relay no longer does (`backup.md`). It now
+starts two empty relays. The assertions are unchanged: the only live relays lack the shard's position, and the shard must
+wait for the third. The new set-up failed at first, and the product was changed: a shard gave up after 400 ms although a
+live relay had yet to receive its position. The relay that stayed down had hidden that.

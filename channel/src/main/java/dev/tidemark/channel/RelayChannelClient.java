@@ -32,7 +32,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private static final long MAX_WINDOW_BYTES = 16 << 20;
     private static final long GAP_DELAY_NANOS = Duration.ofMillis(400).toNanos();
 
-    /** A backfill costs far more than waiting this long for a relay that restarts, and may hold the position. */
+    /** A backfill costs far more than waiting this long for a relay that restarts or lags, and may get the position. */
     private static final long RESTART_GRACE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final RoleContext context;
@@ -163,6 +163,8 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
                 subscribeToAny(candidates);
             } else if (nowNanos - gaplessNanos
                     > (isAnyRelayRestarting()
+                                    || compatible.stream()
+                                            .anyMatch(relay -> relay.status().canServe(seqNo))
                             ? RESTART_GRACE_NANOS
                             : context.loop().scaleTimeout(GAP_DELAY_NANOS))) {
                 longest.ifPresent(relay -> restartAfterGap(relay.address()));

@@ -4,6 +4,7 @@ import dev.tidemark.channel.RelayChannelClient;
 import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.ThreadPriority;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
@@ -74,12 +75,13 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         replicas = new ReplicaManager(
                 services,
                 storage.listShards(),
-                listener -> RelayRegionLink.start(context, view -> {
-                    // The manager opens and reports no replica before its first view. Views repeat.
-                    if (warmedUp.isDone() || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
-                        listener.accept(view);
-                    }
-                }));
+                listener -> RelayRegionLink.start(
+                        context, new FileDisk(directory.resolve("read-point")), executors.disk(), view -> {
+                            // The manager opens and reports no replica before its first view. Views repeat.
+                            if (warmedUp.isDone() || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
+                                listener.accept(view);
+                            }
+                        }));
         verifyService = new ReplicaVerifyService(context, replicas, executors.disk());
         searchService = ShardSearchService.start(context, this);
         executors.disk().execute(() -> {

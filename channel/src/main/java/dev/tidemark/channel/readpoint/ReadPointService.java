@@ -20,7 +20,6 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.transport.Lane;
-import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
@@ -29,7 +28,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +57,7 @@ public final class ReadPointService implements RelayObserver {
     private final ReadinessMonitor readiness;
     private final ExchangeClient exchangeClient;
     private final CatalogCache peerCatalogs;
+    private final ServedHistoryGuard servedHistories = new ServedHistoryGuard();
     private History history = History.EMPTY;
     private Tick proposedTick = Tick.ZERO;
     private boolean homeReachable;
@@ -100,6 +99,7 @@ public final class ReadPointService implements RelayObserver {
     @Override
     public void onCatalog(Catalog catalog) {
         history = catalog.history();
+        servedHistories.observeCatalog(catalog);
         if (catalog.seqNo() > 0) {
             register.observeVotingSet(catalog.topology().getVotingSet(region));
         }
@@ -111,6 +111,7 @@ public final class ReadPointService implements RelayObserver {
 
     @Override
     public void onSyncedTick(Tick tick) {
+        servedHistories.advanceHead(tick.seqNo());
         register.advanceSyncedTick(tick);
         maybeStartTimers();
         proposeCandidate();
@@ -133,12 +134,15 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void registerHandlers() {
-        onRequestWhenRecovered(RegionStatusRequest.class, (_, _) -> getRegionStatus());
-        onRequestWhenRecovered(ReplicaReport.class, (node, report) -> {
-            replicas.addReport(node, report);
-            proposeCandidate();
-            return new RegionPosition(getPublishedTick(), register.getSyncedTick());
+        context.endpoint().onRequest(RegionStatusRequest.class, loop, (_, _) -> {
+            requireRecovered();
+            return CompletableFuture.completedFuture(getRegionStatus());
         });
+        context.endpoint()
+                .onRequest(
+                        ReplicaReport.class,
+                        loop,
+                        (sender, report) -> CompletableFuture.completedFuture(acceptReport(sender.node(), report)));
         context.endpoint()
                 .onRequest(
                         CatalogRequest.class,
@@ -174,14 +178,22 @@ public final class ReadPointService implements RelayObserver {
                 .register(context.metrics());
     }
 
+    private RegionPosition acceptReport(String node, ReplicaReport report) {
+        if (!servedHistories.acceptPosition(node, report.served())) {
+            throw ApiException.unavailable(
+                    "relay [" + context.node().name() + "] has another history than index node [" + node + "]");
+        }
+        requireRecovered();
+        replicas.addReport(node, report);
+        proposeCandidate();
+        return new RegionPosition(getPublishedTick(), register.getSyncedTick());
+    }
+
     /** A relay that is still recovering could name an old catalog, and an index node would delete newer replicas. */
-    private <R, Q extends Request<R>> void onRequestWhenRecovered(Class<Q> type, BiFunction<String, Q, R> handler) {
-        context.endpoint().onRequest(type, loop, (sender, request) -> {
-            if (!register.isRecovered()) {
-                throw ApiException.unavailable("relay [" + context.node().name() + "] is recovering");
-            }
-            return CompletableFuture.completedFuture(handler.apply(sender.node(), request));
-        });
+    private void requireRecovered() {
+        if (!register.isRecovered()) {
+            throw ApiException.unavailable("relay [" + context.node().name() + "] is recovering");
+        }
     }
 
     private Tick getPublishedTick() {
@@ -189,7 +201,7 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void proposeCandidate() {
-        if (!register.isRecovered()) {
+        if (!register.isRecovered() || servedHistories.hasConflict()) {
             return;
         }
         Tick point = getPublishedTick();
@@ -237,8 +249,8 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void acceptCommitPosition(long probeNanoTime, CommitPosition position) {
-        boolean mismatch =
-                history.conflictsWith(register.getSyncedTick().seqNo(), position.history(), position.seqNo());
+        boolean mismatch = servedHistories.hasConflict()
+                || history.conflictsWith(register.getSyncedTick().seqNo(), position.history(), position.seqNo());
         if (mismatch && !historyMismatch) {
             LOG.error(
                     "the history of home differs from that of region [{}]; the region serves its old state until 'tidemark reseed'",
@@ -256,7 +268,8 @@ public final class ReadPointService implements RelayObserver {
     private void reportRegion() {
         replicas.discardExpiredEntries();
         readiness.probeNodes();
-        if (register.isRecovered()) {
+        // Home gives no floor during a mismatch, and accepts a re-seed only after a report of it.
+        if (register.isRecovered() || historyMismatch) {
             RegionStatus status = getRegionStatus();
             stateLogger.logChanges(status);
             home.callLeader(Lane.CONTROL, new RegionReport(status), false, HOME_TIMEOUT);

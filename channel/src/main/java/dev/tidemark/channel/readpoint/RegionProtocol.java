@@ -15,7 +15,8 @@ final class RegionProtocol {
      * @param processId random; with {@code sequence} it identifies a report that a newer one has overtaken
      * @param connected whether the node has recently had a reply from the receiving relay
      */
-    record ReplicaReport(long processId, long sequence, boolean connected, List<ReplicaStatus> replicas)
+    record ReplicaReport(
+            long processId, long sequence, boolean connected, ServedPosition served, List<ReplicaStatus> replicas)
             implements Request<RegionPosition> {
         @Override
         public Class<RegionPosition> getResponseType() {

@@ -166,11 +166,11 @@ final class RegisterStore {
     }
 
     /** A corrupt file is the same as a lost one, which every start-up recovers from. */
-    private static <T> Optional<T> readUnlessCorrupt(StateFile<T> file) {
+    static <T> Optional<T> readUnlessCorrupt(StateFile<T> file) {
         try {
             return file.readValue();
         } catch (StateFile.CorruptFileException e) {
-            LOG.error("{}; recovering it from the other relays", e.getMessage());
+            LOG.error("{}; recovering it from the relays", e.getMessage());
             file.disk().deleteFile(file.name());
             return Optional.empty();
         }

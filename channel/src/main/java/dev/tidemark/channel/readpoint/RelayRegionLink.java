@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ public final class RelayRegionLink implements RegionLink {
     private final RoleContext context;
     private final Consumer<View> listener;
     private final CatalogCache catalogs;
+    private final ServedPositionStore served;
     private final long processId;
 
     // Guarded by this.
@@ -41,7 +44,8 @@ public final class RelayRegionLink implements RegionLink {
     private @Nullable RegionStatus regionStatus;
     private @Nullable View deliveredView;
 
-    private RelayRegionLink(RoleContext context, Consumer<View> listener) {
+    private RelayRegionLink(RoleContext context, Disk disk, Executor diskExecutor, Consumer<View> listener) {
+        served = new ServedPositionStore(context.loop(), disk, diskExecutor);
         this.context = context;
         this.listener = listener;
         catalogs = new CatalogCache(context);
@@ -50,10 +54,12 @@ public final class RelayRegionLink implements RegionLink {
 
     /**
      * Starts reporting. {@code listener} runs on the loop whenever the view changes, and about ten times a second while
-     * a relay answers. Its first view already lists the replicas of the other nodes.
+     * a relay answers. Its first view already lists the replicas of the other nodes. No view contradicts a point that {@code disk}
+     * records, unless it carries a re-seed.
      */
-    public static RelayRegionLink start(RoleContext context, Consumer<View> listener) {
-        RelayRegionLink link = new RelayRegionLink(context, listener);
+    public static RelayRegionLink start(
+            RoleContext context, Disk disk, Executor diskExecutor, Consumer<View> listener) {
+        RelayRegionLink link = new RelayRegionLink(context, disk, diskExecutor, listener);
         context.loop().schedulePeriodically(HEARTBEAT_INTERVAL, link::sendReport);
         RegionStatusPoller.start(context, status -> {
             link.regionStatus = status;
@@ -97,7 +103,7 @@ public final class RelayRegionLink implements RegionLink {
                 context.getTopology().listVotingRelays(context.node().region())) {
             long silenceNanos = nowNanos - replyNanosByRelay.computeIfAbsent(relay, _ -> nowNanos);
             boolean connected = silenceNanos < context.loop().scaleTimeout(REPORT_TIMEOUT.toNanos());
-            ReplicaReport report = new ReplicaReport(processId, sequence, connected, statuses);
+            ReplicaReport report = new ReplicaReport(processId, sequence, connected, served.getPosition(), statuses);
             context.endpoint()
                     .call(new Address(relay, Role.RELAY), Lane.CONTROL, report, REPORT_TIMEOUT)
                     .whenComplete((reply, failure) -> context.loop().execute(() -> {
@@ -142,6 +148,8 @@ public final class RelayRegionLink implements RegionLink {
                 latestCatalog.join(),
                 position.latestTick(),
                 regionStatus.replicas());
+        served.raisePosition(new ServedPosition(
+                pointCatalog.join().history(), position.point().seqNo()));
         listener.accept(deliveredView);
     }
 

@@ -6,6 +6,7 @@ import dev.tidemark.channel.stream.Subscriber;
 import dev.tidemark.channel.stream.Subscriber.Source;
 import dev.tidemark.channel.stream.Upstream;
 import dev.tidemark.channel.stream.Upstream.Access;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.transport.Address;
@@ -228,7 +229,8 @@ final class ParentSelector {
             leaderSeenNanos = nowNanos;
         }
         List<Source> reachable = Stream.concat(direct, detours)
-                .filter(source -> !conflictsWithAllPeers(source))
+                .filter(source -> isEndorsedByPeers(
+                        source.status().history(), source.status().getHeadSeqNo()))
                 .toList();
         List<Source> current = upstreamProgress.selectCurrent(reachable, 0, nowNanos);
         // A source that has stalled at this relay's head seems to continue it, and would hide a gap before the others.
@@ -242,15 +244,24 @@ final class ParentSelector {
     }
 
     /**
-     * A relay that is behind the end of a backup agrees with both histories. If it followed the restored home alone,
-     * the index nodes would take its catalog as the newest, and discard the state that the region serves.
+     * Returns whether this relay may take {@code history}, known through {@code seqNo}, from outside its region's relays.
+     * A relay that is behind the end of a backup agrees with both the region's history and the restored home's. The read
+     * point is on two relays, so before it enters another epoch it must hear from one peer, and no peer may object.
      */
-    private boolean conflictsWithAllPeers(Source source) {
-        List<Source> livePeers = subscriber.listLiveSources(listPeerNodes(), Role.RELAY);
+    boolean isEndorsedByPeers(History history, long seqNo) {
+        long headSeqNo = log.getHeadSeqNo();
+        List<String> peerNodes = listPeerNodes();
+        if (peerNodes.isEmpty()
+                || history.epochs().isEmpty()
+                || history.epochs().getLast().firstSeqNo() <= headSeqNo) {
+            return true;
+        }
+        List<Source> livePeers = subscriber.listLiveSources(peerNodes, Role.RELAY);
         return !livePeers.isEmpty()
                 && livePeers.stream()
-                        .allMatch(peer -> source.conflictsWith(
-                                peer.status().history(), peer.status().getHeadSeqNo()));
+                        .filter(peer -> !peer.conflictsWith(log.getHistory(), headSeqNo))
+                        .map(Source::status)
+                        .noneMatch(peer -> peer.history().conflictsWith(peer.getHeadSeqNo(), history, seqNo));
     }
 
     private List<Source> listCompatibleSources(List<String> nodes, Role role) {

@@ -12,6 +12,7 @@ import dev.tidemark.channel.stream.Subscriber.Source;
 import dev.tidemark.channel.stream.Upstream;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
@@ -136,6 +137,10 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
     @Override
     public void onBatch(InboundStream stream, Batch batch) {
         long seqNo = batch.lastSeqNo();
+        if (batch.hasCatalog() && !isTrusted(stream.getSource(), stream.getHistory(), seqNo)) {
+            stream.close();
+            return;
+        }
         if (stream.equals(active) && seqNo >= log.getHeadSeqNo()) {
             closeStream(predecessor);
         }
@@ -238,7 +243,12 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         StartPointRequest request = new StartPointRequest(headSeqNo, isPeer(source));
         subscriber.fetchStartPoint(source, request, log.getHistory(), start -> {
             fetchingStartPoint = false;
-            if (start.isEmpty() || log.getHeadSeqNo() != headSeqNo) {
+            if (start.isEmpty()
+                    || log.getHeadSeqNo() != headSeqNo
+                    || !isTrusted(
+                            source,
+                            start.get().checkpoint().catalog().history(),
+                            start.get().afterSeqNo())) {
                 return;
             }
             LOG.warn(
@@ -291,6 +301,11 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         context.membership().observeCatalog(catalog);
         forwarder.applySettings(catalog.settings());
         catalogListener.accept(catalog);
+    }
+
+    /** A source can change its history after the status by which it was selected. */
+    private boolean isTrusted(Address source, History history, long seqNo) {
+        return isPeer(source) || selector.isEndorsedByPeers(history, seqNo);
     }
 
     private boolean isPeer(Address source) {

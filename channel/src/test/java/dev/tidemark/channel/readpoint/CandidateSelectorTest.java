@@ -80,7 +80,7 @@ class CandidateSelectorTest {
     }
 
     private void report(String node, ReplicaStatus... replicas) {
-        table.addReport(node, new ReplicaReport(0, 0, true, List.of(replicas)));
+        table.addReport(node, new ReplicaReport(0, 0, true, ServedPosition.NONE, List.of(replicas)));
     }
 
     private static Optional<Catalog> findCatalog(long seqNo) {

@@ -4,6 +4,7 @@ import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.channel.uplink.RegionReport;
 import dev.tidemark.channel.uplink.RelayAdmission;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
@@ -30,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -47,13 +49,16 @@ final class SimulatedRegion {
 
     final Simulation simulation;
     final SimulatedNetwork network;
-    final Catalog catalog;
+    Catalog catalog;
 
     /** The time at which each tick, by number, was committed. */
     final List<Long> commitNanoTimes = new ArrayList<>(List.of(0L, 0L));
 
     final Set<String> stalledIndexNodes = new HashSet<>();
     final Set<String> stalledRelays = new HashSet<>();
+    final Map<String, RegionLink.View> views = new TreeMap<>();
+    final List<RegionStatus> reportedStatuses = new ArrayList<>();
+    private final Map<String, SimulatedDisk> indexDisks = new TreeMap<>();
 
     /** The catalogs after the first, which differ only in the voting set. */
     private final List<Catalog> laterCatalogs = new ArrayList<>();
@@ -158,9 +163,13 @@ final class SimulatedRegion {
         return new ExchangeClient(network.startRole(name, Role.GATEWAY, Settings.DEFAULTS));
     }
 
-    private void startIndexNode(String name) {
+    void startIndexNode(String name) {
         RoleContext context = network.startRole(name, Role.INDEX, Settings.DEFAULTS);
-        RegionLink link = RelayRegionLink.start(context, _ -> {});
+        RegionLink link = RelayRegionLink.start(
+                context,
+                indexDisks.computeIfAbsent(name, _ -> new SimulatedDisk()),
+                Runnable::run,
+                view -> views.put(name, view));
         context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 60)), () -> {
             streamReceivedCatalogs().forEach(context.membership()::observeCatalog);
             if (!stalledIndexNodes.contains(name)) {
@@ -187,6 +196,9 @@ final class SimulatedRegion {
             public <R> CompletableFuture<R> callLeader(
                     Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
                 CompletableFuture<R> response = new CompletableFuture<>();
+                if (request instanceof RegionReport(RegionStatus status)) {
+                    reportedStatuses.add(status);
+                }
                 if (connected
                         && request instanceof RelayAdmission admission
                         && admission.version() == getVotingSet().version()) {

@@ -210,8 +210,10 @@ class RelayTreeTest {
         channel.setReplayFloor(0);
         channel.runWrites(Duration.ofSeconds(10));
         EU_RELAYS.forEach(channel::killNode);
-        channel.wipeDisk("eu-1");
-        channel.startNode("eu-1");
+        for (String relay : List.of("eu-1", "eu-3")) {
+            channel.wipeDisk(relay);
+            channel.startNode(relay);
+        }
         CheckedShard shard = channel.subscribeShard("eu", 0, 2);
         channel.simulation.runFor(Duration.ofSeconds(4));
         assertThat(channel.getLink("eu-1").gapCount()).isEqualTo(1);
@@ -265,20 +267,35 @@ class RelayTreeTest {
         channel.waitUntil(() -> channel.getLink("eu-1").needsReseed(), Duration.ofSeconds(2));
     }
 
-    @Test
-    void laggingRelayDoesNotFollowAHomeThatConflictsWithItsPeers() {
+    @ParameterizedTest
+    @ValueSource(strings = {"current", "down", "behind", "empty"})
+    void laggingRelayDoesNotFollowAHomeThatConflictsWithItsRegion(String peerState) {
         SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
         channel.killNode("eu-1");
+        if (peerState.equals("behind")) {
+            channel.killNode("eu-2");
+        }
         long backupSeqNo = channel.getHistory().getHeadSeqNo();
-        channel.runWrites(SECOND);
-        channel.waitUntil(() -> channel.isCurrent("eu-2") && channel.isCurrent("eu-3"), Duration.ofSeconds(3));
+        channel.runWrites(Duration.ofSeconds(2));
+        channel.waitUntil(() -> channel.isCurrent("eu-3"), Duration.ofSeconds(3));
         long oldSeqNo = channel.getHistory().getHeadSeqNo();
         TestHistory restored = new TestHistory(channel.topology, 8, (1L << 31) - 500);
         assertThat(restored.getHeadSeqNo()).isEqualTo(backupSeqNo);
         restored.addCatalog(Settings.DEFAULTS);
         channel.replaceHistory(restored);
+        List<String> stoppedPeers = switch (peerState) {
+            case "current" -> List.of();
+            case "down" -> List.of("eu-2", "eu-3");
+            default -> List.of("eu-2");
+        };
+        stoppedPeers.forEach(channel::killNode);
+        if (peerState.equals("empty")) {
+            channel.wipeDisk("eu-2");
+        }
 
         channel.startNode("eu-1");
+        channel.runWrites(Duration.ofSeconds(peerState.equals("down") ? 3 : 0));
+        stoppedPeers.forEach(channel::startNode);
         channel.runWrites(Duration.ofSeconds(5));
 
         assertThat(EU_RELAYS).allMatch(relay -> channel.getLink(relay).receivedSeqNo() == oldSeqNo);

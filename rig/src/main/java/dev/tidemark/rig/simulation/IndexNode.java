@@ -19,6 +19,7 @@ import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,7 +102,7 @@ final class IndexNode {
         private final RegionLink delegate;
 
         CheckedLink(RoleContext context, Consumer<View> listener) {
-            delegate = RelayRegionLink.start(context, view -> {
+            delegate = RelayRegionLink.start(context, new SimulatedDisk(), Runnable::run, view -> {
                 checkers.observePoint(spec.region(), view.point());
                 listener.accept(view);
             });

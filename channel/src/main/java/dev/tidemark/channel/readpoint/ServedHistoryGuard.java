@@ -1,0 +1,56 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares a relay's log with the read points that the region's index nodes have served. A relay that was empty or
+ * behind the end of a backup can have followed a restored home. Until a re-seed it must neither direct those nodes,
+ * which would discard their replicas, nor publish a point. Confined to the loop.
+ */
+final class ServedHistoryGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(ServedHistoryGuard.class);
+
+    private final Map<String, ServedPosition> positionsByNode = new TreeMap<>();
+    private final Set<String> conflictingNodes = new TreeSet<>();
+    private History history = History.EMPTY;
+    private long headSeqNo;
+
+    void observeCatalog(Catalog catalog) {
+        history = catalog.history();
+        advanceHead(catalog.seqNo());
+        positionsByNode.forEach(this::comparePosition);
+    }
+
+    void advanceHead(long seqNo) {
+        headSeqNo = Math.max(headSeqNo, seqNo);
+    }
+
+    /** Records the position of {@code node}, and returns whether this relay's log belongs to the same history. */
+    boolean acceptPosition(String node, ServedPosition position) {
+        positionsByNode.put(node, position);
+        comparePosition(node, position);
+        return !conflictingNodes.contains(node) && !position.supersedes(headSeqNo);
+    }
+
+    boolean hasConflict() {
+        return !conflictingNodes.isEmpty();
+    }
+
+    private void comparePosition(String node, ServedPosition position) {
+        if (!position.conflictsWith(history, headSeqNo)) {
+            conflictingNodes.remove(node);
+        } else if (conflictingNodes.add(node)) {
+            LOG.error(
+                    "index node [{}] has served seq_no {} of another history than this relay's; it keeps its data until 'tidemark reseed'",
+                    node,
+                    position.seqNo());
+        }
+    }
+}

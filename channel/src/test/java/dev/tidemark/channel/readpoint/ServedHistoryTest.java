@@ -1,0 +1,58 @@
+package dev.tidemark.channel.readpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.transport.simulation.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ServedHistoryTest {
+    private final SimulatedRegion region = new SimulatedRegion(1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void indexNodesTakeAnotherHistoryOnlyWithAReseed(boolean afterRestart) {
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(region.views).containsOnlyKeys(SimulatedRegion.INDEX_NODES);
+
+        restartRelaysEmpty(new History(List.of(new History.Epoch(8, 1))));
+        if (afterRestart) {
+            restartIndexNodes();
+        }
+        region.simulation.runFor(Duration.ofMillis(50));
+        region.views.clear();
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.views).isEmpty();
+        assertThat(region.reportedStatuses.getLast().link().needsReseed()).isTrue();
+
+        long reseedSeqNo = region.getCommittedTick().seqNo();
+        restartRelaysEmpty(new History(region.homeHistory.epochs(), reseedSeqNo));
+        // The scripted catalog keeps its seqNo, so the cached one must be dropped.
+        restartIndexNodes();
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(region.views).containsOnlyKeys(SimulatedRegion.INDEX_NODES);
+        assertThat(region.views.values()).allMatch(view -> view.point().seqNo() > reseedSeqNo);
+        assertThat(region.reportedStatuses.getLast().link().historyMismatch()).isFalse();
+    }
+
+    private void restartIndexNodes() {
+        SimulatedRegion.INDEX_NODES.forEach(
+                node -> region.network.getProcess(node).kill());
+        SimulatedRegion.INDEX_NODES.forEach(region::startIndexNode);
+    }
+
+    private void restartRelaysEmpty(History history) {
+        SimulatedRegion.RELAYS.forEach(relay -> region.network.getProcess(relay).kill());
+        Catalog previous = region.catalog;
+        region.homeHistory = history;
+        region.catalog = new Catalog(1, history, previous.topology(), previous.indexes(), previous.settings());
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+    }
+}
