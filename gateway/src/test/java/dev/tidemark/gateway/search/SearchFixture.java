@@ -134,9 +134,11 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     private IndexSearcher buildShard(List<Put> puts, Random random) throws IOException {
         Schema schema = Schema.of(layout);
-        IndexWriterConfig config = new IndexWriterConfig(schema.getAnalyzer())
-                .setIndexSort(schema.getIndexSort())
-                .setMergePolicy(NoMergePolicy.INSTANCE);
+        IndexWriterConfig config = new IndexWriterConfig(schema.getAnalyzer()).setMergePolicy(NoMergePolicy.INSTANCE);
+        // The last shard's segments are unsorted, as in-memory segments are.
+        if (searchers.isEmpty() || searchers.size() < layout.shardCount() - 1) {
+            config.setIndexSort(schema.getIndexSort());
+        }
         try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
             for (int i = 0; i < puts.size(); i++) {
                 writer.updateDocument(

@@ -3,13 +3,14 @@ package dev.tidemark.index.search.sort;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
  * A total order of hits: the requested columns, then those of the index sort, which end with {@code _seq_no}. Ties
- * therefore break alike on every replica, and inside one segment they break by doc id.
+ * therefore break alike on every replica, and inside one sorted segment they break by doc id.
  */
 public final class HitOrder {
     private static final SortColumn RELEVANCE = new SortColumn.Score(true);
@@ -17,7 +18,7 @@ public final class HitOrder {
     final SortColumn[] columns;
     final Object @Nullable [] searchAfter;
 
-    /** Whether every segment holds its documents in this order. */
+    /** Whether every sorted segment holds its documents in this order. */
     final boolean indexOrder;
 
     /** Whether the only requested column is the descending score. */
@@ -36,6 +37,11 @@ public final class HitOrder {
                 && all.subList(0, indexColumns.size()).equals(indexColumns);
         columns = all.toArray(SortColumn[]::new);
         this.searchAfter = searchAfter;
+    }
+
+    /** Returns whether the doc ids of {@code segment} follow the index sort. Those of an in-memory segment do not. */
+    public static boolean isSorted(LeafReader segment) {
+        return segment.getMetaData().sort() != null;
     }
 
     boolean needsScores() {

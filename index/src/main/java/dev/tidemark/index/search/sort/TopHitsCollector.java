@@ -93,14 +93,16 @@ public final class TopHitsCollector {
 
     /** Returns the first column's best value in {@code segment} if the index sort reveals it, else null. */
     public @Nullable Object readBestValue(LeafReader segment) throws IOException {
-        return order.indexOrder && !trackScores && capacity > 0 && segment.maxDoc() > 0
+        return order.indexOrder && HitOrder.isSorted(segment) && !trackScores && capacity > 0 && segment.maxDoc() > 0
                 ? order.columns[0].openReader(segment, NO_SCORER).readValue(0)
                 : null;
     }
 
-    /** Orders results of {@link #readBestValue}; an unknown value ties with any other. */
+    /** Orders results of {@link #readBestValue}; an unknown value comes first. */
     public int compareBestValues(@Nullable Object left, @Nullable Object right) {
-        return left == null || right == null ? 0 : order.compareValue(0, left, right);
+        return left == null || right == null
+                ? Boolean.compare(left != null, right != null)
+                : order.compareValue(0, left, right);
     }
 
     /** Returns false if no document of a segment with {@code bestValue} can be among the best hits. */
@@ -138,6 +140,7 @@ public final class TopHitsCollector {
     private final class SegmentCollector extends Scorable implements LeafCollector {
         private final LeafReader segment;
         private final int segmentIndex;
+        private final boolean sorted;
 
         /** Opened on first use; the second half compares with {@code search_after}. */
         private final SortColumn.@Nullable Reader[] readers = new SortColumn.Reader[2 * order.columns.length];
@@ -152,6 +155,7 @@ public final class TopHitsCollector {
             this.segment = segment;
             this.segmentIndex = segmentIndex;
             this.countOnly = countOnly;
+            sorted = HitOrder.isSorted(segment);
         }
 
         /** Returns the current document's score, computed once. */
@@ -189,7 +193,7 @@ public final class TopHitsCollector {
             }
             if (bottom != null && compareDocument(docId, bottom.values(), 0) >= 0) {
                 // In index order, the later documents of this segment are worse still.
-                countOnly = order.indexOrder && !trackScores;
+                countOnly = order.indexOrder && sorted && !trackScores;
                 raiseMinCompetitiveScore(true);
             } else if (order.searchAfter == null
                     || compareDocument(docId, order.searchAfter, order.columns.length) > 0) {
@@ -241,9 +245,11 @@ public final class TopHitsCollector {
             if (!prunesByScore || bottom == null || !isCountComplete()) {
                 return;
             }
-            // Equal scores break by doc id inside a segment. Once a document of this segment is the bottom or has lost
+            // Equal scores break by doc id in a sorted segment. Once a document of this segment is the bottom or has
+            // lost
             // a tie with it, no later one can win that tie; before that, an equal score is still competitive.
             boolean tieLost = order.relevanceOrder
+                    && sorted
                     && (bottom.segmentIndex() == segmentIndex || (documentRejected && score == bottom.score()));
             float minimum = tieLost ? Math.nextUp(bottom.score()) : bottom.score();
             if (minimum > minCompetitiveScore) {
