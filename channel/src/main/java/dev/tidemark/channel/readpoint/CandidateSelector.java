@@ -6,7 +6,6 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,25 +31,27 @@ final class CandidateSelector {
     private final ReplicaTable table;
     private final LongFunction<Optional<Catalog>> catalogs;
     private final Tick point;
-    private final Map<ShardId, List<ReplicaStatus>> liveReplicas = new HashMap<>();
+    /** By shard and node. */
+    private final Map<ShardId, Map<String, ReplicaStatus>> liveReplicas = new HashMap<>();
 
     CandidateSelector(String region, ReplicaTable table, LongFunction<Optional<Catalog>> catalogs, Tick point) {
         this.region = region;
         this.table = table;
         this.catalogs = catalogs;
         this.point = point;
-        table.getLiveReplicasByNode().values().stream()
-                .flatMap(List::stream)
-                .forEach(replica -> liveReplicas
-                        .computeIfAbsent(replica.shard(), _ -> new ArrayList<>())
-                        .add(replica));
+        table.getLiveReplicasByNode()
+                .forEach((node, replicas) -> replicas.forEach(replica -> liveReplicas
+                        .computeIfAbsent(replica.shard(), _ -> new HashMap<>())
+                        .put(node, replica)));
     }
 
     /** Returns the newest tick after the point, and at or before {@code syncedTick}, that no shard blocks. */
     Optional<Tick> selectCandidate(Tick syncedTick) {
         NavigableSet<Tick> ticks = new TreeSet<>(Comparator.comparingLong(Tick::seqNo));
         ticks.add(syncedTick);
-        liveReplicas.values().forEach(replicas -> replicas.forEach(replica -> ticks.addAll(replica.heldTicks())));
+        liveReplicas
+                .values()
+                .forEach(replicas -> replicas.values().forEach(replica -> ticks.addAll(replica.heldTicks())));
         return ticks.headSet(syncedTick, true).descendingSet().stream()
                 .takeWhile(tick -> tick.seqNo() > point.seqNo())
                 .filter(tick -> catalogs.apply(tick.catalogSeqNo())
@@ -69,7 +70,7 @@ final class CandidateSelector {
                     .map(served -> served.getActiveGeneration(region).number())
                     .orElse(1);
             for (ShardId shard : index.listShards(generation)) {
-                Vote vote = collectVote(shard, tick);
+                Vote vote = collectVote(shard, generation.listReplicaNodes(region, shard.shardNumber()), tick);
                 boolean required = generation.number() != servedGeneration
                         || (index.id() > point.seqNo() && isStarting(shard, generation));
                 // I8: the point never passes a cutover to a generation that lacks a shard.
@@ -83,8 +84,7 @@ final class CandidateSelector {
     }
 
     private boolean isStarting(ShardId shard, Generation generation) {
-        List<ReplicaStatus> replicas = liveReplicas.getOrDefault(shard, List.of());
-        long failedCount = replicas.stream()
+        long failedCount = liveReplicas.getOrDefault(shard, Map.of()).values().stream()
                 .filter(replica -> replica.state() == State.FAILED)
                 .count();
         return generation.listReplicaNodes(region, shard.shardNumber()).stream()
@@ -93,11 +93,10 @@ final class CandidateSelector {
                 > failedCount;
     }
 
-    private Vote collectVote(ShardId shard, Tick tick) {
-        List<ReplicaStatus> usable = liveReplicas.getOrDefault(shard, List.of()).stream()
+    private Vote collectVote(ShardId shard, List<String> placedNodes, Tick tick) {
+        Map<String, ReplicaStatus> replicas = liveReplicas.getOrDefault(shard, Map.of());
+        List<ReplicaStatus> counted = replicas.values().stream()
                 .filter(replica -> replica.state() != State.FAILED)
-                .toList();
-        List<ReplicaStatus> counted = usable.stream()
                 .filter(replica -> replica.state() == State.FOLLOWING || holdsPointOrNewer(replica))
                 .toList();
         if (counted.isEmpty()) {
@@ -113,11 +112,17 @@ final class CandidateSelector {
                         && !replica.heldTicks().isEmpty()
                         && replica.getNewestHeldSeqNo() >= expectedSeqNo
                         && replica.heldTicks().getFirst().seqNo() < tick.seqNo());
-        // The old point keeps serving until the result of a catch-up can survive the loss of one node.
-        boolean endsCatchUp = holders.stream().allMatch(replica -> replica.exactFromSeqNo() > point.seqNo())
-                && counted.stream().anyMatch(replica -> replica.state() == State.BACKFILLING);
-        int requiredHolderCount = endsCatchUp ? Math.min(2, usable.size()) : 1;
-        return awaitsReplica || holders.size() < requiredHolderCount ? Vote.BLOCKS : Vote.HOLDS;
+        // The old point keeps serving until the result of a catch-up can survive the loss of one node. A replica
+        // that has moved elsewhere is not restored, so it never becomes the second copy.
+        boolean awaitsSecondCopy = holders.size() == 1
+                && holders.getFirst().exactFromSeqNo() > point.seqNo()
+                && placedNodes.stream()
+                        .map(replicas::get)
+                        .anyMatch(replica -> replica != null
+                                && replica.state() == State.BACKFILLING
+                                && holdsPointOrNewer(replica)
+                                && !holders.contains(replica));
+        return awaitsReplica || holders.isEmpty() || awaitsSecondCopy ? Vote.BLOCKS : Vote.HOLDS;
     }
 
     private boolean holdsPointOrNewer(ReplicaStatus replica) {

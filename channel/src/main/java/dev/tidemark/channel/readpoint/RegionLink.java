@@ -17,13 +17,16 @@ public interface RegionLink {
      * @param latestCatalog the newest catalog in the region; the node runs the replicas that it names
      * @param latestTick the newest tick in the region; a subscription after it starts at the head of the stream
      * @param replicas by index node, for the nodes that have reported recently; up to 250 ms old
+     * @param confirmedNanos on the event loop's clock: {@code latestTick} is at or past every point that was published
+     *     before this time, and {@code replicas} was read after it. It stops advancing on a node that is cut off.
      */
     record View(
             Tick point,
             Catalog pointCatalog,
             Catalog latestCatalog,
             Tick latestTick,
-            Map<String, List<ReplicaStatus>> replicas) {}
+            Map<String, List<ReplicaStatus>> replicas,
+            long confirmedNanos) {}
 
     /** Sets a replica's status, and reports at once if its held ticks or its state changed. */
     void updateReplica(ReplicaStatus status);

@@ -16,14 +16,15 @@ public final class RegionStatusPoller {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_AGE = Duration.ofSeconds(1);
 
-    private record PolledStatus(long nanoTime, RegionStatus status) {}
+    /** @param nanoTime when the status was requested */
+    record PolledStatus(long nanoTime, RegionStatus status) {}
 
     private final RoleContext context;
-    private final Consumer<RegionStatus> listener;
+    private final Consumer<PolledStatus> listener;
     private volatile @Nullable PolledStatus latest;
     private int relayIndex;
 
-    private RegionStatusPoller(RoleContext context, Consumer<RegionStatus> listener) {
+    RegionStatusPoller(RoleContext context, Consumer<PolledStatus> listener) {
         this.context = context;
         this.listener = listener;
         relayIndex = context.node().name().hashCode();
@@ -31,9 +32,7 @@ public final class RegionStatusPoller {
 
     /** Starts polling; {@code listener} runs on the loop. */
     public static RegionStatusPoller start(RoleContext context, Consumer<RegionStatus> listener) {
-        RegionStatusPoller poller = new RegionStatusPoller(context, listener);
-        context.loop().schedulePeriodically(POLL_INTERVAL, poller::pollRelay);
-        return poller;
+        return new RegionStatusPoller(context, polled -> listener.accept(polled.status())).startPolling();
     }
 
     /** Returns the latest status, unless it is older than one second. */
@@ -41,6 +40,11 @@ public final class RegionStatusPoller {
         return Optional.ofNullable(latest)
                 .filter(polled -> context.loop().getNanoTime() - polled.nanoTime() < MAX_AGE.toNanos())
                 .map(PolledStatus::status);
+    }
+
+    RegionStatusPoller startPolling() {
+        context.loop().schedulePeriodically(POLL_INTERVAL, this::pollRelay);
+        return this;
     }
 
     private void pollRelay() {
@@ -59,8 +63,9 @@ public final class RegionStatusPoller {
                     if (failure != null) {
                         relayIndex = relayIndex == polledIndex ? polledIndex + 1 : relayIndex;
                     } else if (previous == null || previous.nanoTime() < pollNanoTime) {
-                        latest = new PolledStatus(pollNanoTime, status);
-                        listener.accept(status);
+                        PolledStatus polled = new PolledStatus(pollNanoTime, status);
+                        latest = polled;
+                        listener.accept(polled);
                     }
                 }));
     }

@@ -2,6 +2,7 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.channel.readpoint.RegionProtocol.RegionPosition;
 import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
+import dev.tidemark.channel.readpoint.RegionStatusPoller.PolledStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Catalog;
@@ -39,9 +40,13 @@ public final class RelayRegionLink implements RegionLink {
 
     // Confined to the loop.
     private final Map<String, Long> replyNanosByRelay = new HashMap<>();
+    /** When the newest report that each relay has accepted was sent. */
+    private final Map<String, Long> acceptedReportNanosByRelay = new HashMap<>();
+
+    private final long startNanos;
     private long sequence;
     private @Nullable RegionPosition position;
-    private @Nullable RegionStatus regionStatus;
+    private @Nullable PolledStatus regionStatus;
     private @Nullable View deliveredView;
 
     private RelayRegionLink(RoleContext context, Disk disk, Executor diskExecutor, Consumer<View> listener) {
@@ -50,6 +55,7 @@ public final class RelayRegionLink implements RegionLink {
         this.listener = listener;
         catalogs = new CatalogCache(context);
         processId = context.random().nextLong();
+        startNanos = context.loop().getNanoTime();
     }
 
     /**
@@ -61,10 +67,11 @@ public final class RelayRegionLink implements RegionLink {
             RoleContext context, Disk disk, Executor diskExecutor, Consumer<View> listener) {
         RelayRegionLink link = new RelayRegionLink(context, disk, diskExecutor, listener);
         context.loop().schedulePeriodically(HEARTBEAT_INTERVAL, link::sendReport);
-        RegionStatusPoller.start(context, status -> {
-            link.regionStatus = status;
-            link.deliverView();
-        });
+        new RegionStatusPoller(context, status -> {
+                    link.regionStatus = status;
+                    link.deliverView();
+                })
+                .startPolling();
         return link;
     }
 
@@ -111,6 +118,7 @@ public final class RelayRegionLink implements RegionLink {
                             replyNanosByRelay.put(relay, context.loop().getNanoTime());
                         }
                         if (failure == null) {
+                            acceptedReportNanosByRelay.merge(relay, nowNanos, Math::max);
                             acceptPosition(reply);
                         }
                     }));
@@ -147,10 +155,20 @@ public final class RelayRegionLink implements RegionLink {
                 pointCatalog.join(),
                 latestCatalog.join(),
                 position.latestTick(),
-                regionStatus.replicas());
+                regionStatus.status().replicas(),
+                Math.min(regionStatus.nanoTime(), getMajorityReplyNanos()));
         served.raisePosition(new ServedPosition(
                 pointCatalog.join().history(), position.point().seqNo()));
         listener.accept(deliveredView);
+    }
+
+    /** A point is synced on a majority of the relays, so the replies of any majority include a tick at or past it. */
+    private long getMajorityReplyNanos() {
+        long[] sentNanos = context.getTopology().listVotingRelays(context.node().region()).stream()
+                .mapToLong(relay -> acceptedReportNanosByRelay.getOrDefault(relay, startNanos))
+                .sorted()
+                .toArray();
+        return sentNanos[(sentNanos.length - 1) / 2];
     }
 
     private static boolean isFetched(CompletableFuture<Catalog> catalog) {

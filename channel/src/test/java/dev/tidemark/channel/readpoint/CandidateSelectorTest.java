@@ -72,6 +72,14 @@ class CandidateSelectorTest {
         assertThat(selectTickNumber(10)).contains(10L);
     }
 
+    @Test
+    void endsACatchUpWithoutAReplicaThatHasMovedElsewhere() {
+        report("index-1", createReplica(1, 0, FOLLOWING, 9, 3, 9, 10));
+        report("former-holder", createReplica(1, 0, BACKFILLING, 0, 3));
+        simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
+        assertThat(selectTickNumber(10)).contains(10L);
+    }
+
     private Optional<Long> selectTickNumber(long syncedTickNumber) {
         return new CandidateSelector(
                         SimulatedRegion.REGION, table, CandidateSelectorTest::findCatalog, createTick(POINT))

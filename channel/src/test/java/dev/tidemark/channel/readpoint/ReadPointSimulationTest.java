@@ -141,6 +141,41 @@ class ReadPointSimulationTest {
         assertThat(lastLagMs).isLessThan(500);
     }
 
+    @Test
+    void waitsForHomeWhenARelayIsWipedBeforeAnotherHasVoted() {
+        region = new SimulatedRegion(7);
+        restartRelay(RELAYS.get(0), new SimulatedDisk());
+        restartRelay(RELAYS.get(1), new SimulatedDisk());
+        GATEWAYS.forEach(this::startReads);
+        region.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(lastLagMs).isLessThan(500);
+
+        region.connected = false;
+        restartRelay(RELAYS.get(1), new SimulatedDisk());
+        restartRelay(RELAYS.get(2), new SimulatedDisk());
+        region.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(region.simulation.getNanoTime() - lastReadNanoTime).isGreaterThan(2_900_000_000L);
+
+        region.connected = true;
+        region.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(violation).isNull();
+        assertThat(region.simulation.getNanoTime() - lastReadNanoTime).isLessThan(50_000_000);
+    }
+
+    @Test
+    void confirmsAViewOnlyWithAMajorityOfTheRelays() {
+        startRegion(8);
+        String node = INDEX_NODES.getFirst();
+        region.network.getProcess(RELAYS.get(0)).kill();
+        region.simulation.runFor(Duration.ofSeconds(2));
+        long nanoTime = region.network.getProcess(node).getNanoTime();
+        assertThat(nanoTime - region.views.get(node).confirmedNanos()).isLessThan(500_000_000);
+
+        region.network.getProcess(RELAYS.get(1)).kill();
+        region.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(region.views.get(node).confirmedNanos()).isLessThanOrEqualTo(nanoTime);
+    }
+
     private void startRegion(long seed) {
         region = new SimulatedRegion(seed);
         highestFinishedRead = Tick.ZERO;

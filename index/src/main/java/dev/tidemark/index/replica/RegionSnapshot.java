@@ -60,12 +60,27 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
         return findCurrentGeneration(shard).or(() -> findPointGeneration(shard));
     }
 
-    /** Returns the nodes on which the latest catalog places {@code shard}. Only they restore a lost replica. */
+    /** Returns the nodes on which the latest catalog places {@code shard}.  */
     List<String> listPlacedNodes(ShardId shard) {
         return listNodes(findCurrentGeneration(shard), shard);
     }
 
-    boolean isPlacedHere(ShardId shard) {
+    /**
+     * Returns whether this node restores its replica of {@code shard}. One that has moved elsewhere is restored only while
+     * every new holder is down or has failed: it serves the old point, which would otherwise stall until one is back.
+     */
+    boolean isRestoredHere(ShardId shard) {
+        List<String> placedNodes = listPlacedNodes(shard);
+        Map<String, ReplicaStatus> peers = findPeers(shard);
+        return placedNodes.contains(node.name())
+                || (!placedNodes.isEmpty()
+                        && placedNodes.stream().allMatch(holder -> {
+                            ReplicaStatus peer = peers.get(holder);
+                            return peer == null ? !isLive(holder) : peer.state() == ReplicaStatus.State.FAILED;
+                        }));
+    }
+
+    private boolean isPlacedHere(ShardId shard) {
         return listPlacedNodes(shard).contains(node.name());
     }
 

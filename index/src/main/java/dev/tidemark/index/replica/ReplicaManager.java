@@ -31,7 +31,11 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaManager {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
     private static final Duration UPDATE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CLOSE_DELAY = Duration.ofSeconds(1);
+
+    /** Exceeds the time for which a relay uses the last report of a node that has gone silent. */
     private static final Duration DELETION_DELAY = Duration.ofSeconds(1);
+
     private static final Duration MIN_REOPEN_DELAY = Duration.ofMillis(500);
     private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(16);
 
@@ -49,6 +53,10 @@ public final class ReplicaManager {
 
         /** The first catalog that this process saw without a use for the shard. */
         long obsoleteCatalogSeqNo = Long.MAX_VALUE;
+
+        /** When the obsolete replica was closed and removed from the node's reports, or null. */
+        @Nullable
+        Long withdrawnNanos;
 
         long neededNanos;
         long failedNanos;
@@ -192,24 +200,33 @@ public final class ReplicaManager {
                 deleteShard(shard, slot);
             } else if (placedShards.contains(shard) || current.awaitsNewHolders(shard, pointHistory.getRecentSeqNo())) {
                 slot.neededNanos = now;
+                slot.withdrawnNanos = null;
                 slot.obsoleteCatalogSeqNo = Long.MAX_VALUE;
                 maybeOpenReplica(shard, slot, current.findGeneration(shard).orElseThrow());
-            } else if (now - slot.neededNanos > DELETION_DELAY.toNanos() && !current.isAheadOfCatalog(shard)) {
+            } else if (now - slot.neededNanos > CLOSE_DELAY.toNanos() && !current.isAheadOfCatalog(shard)) {
                 retireShard(shard, slot, current.view());
             }
             findReplica(shard).ifPresent(replica -> replica.update(windowSize));
         }
     }
 
-    /** The view's point may be older than the region's, which may read the shard under a catalog between the view's two. */
+    /**
+     * Withdraws an obsolete replica, and deletes it once a view from after the withdrawal still has no use for it. An older
+     * view can miss a catalog that places the replica here again, or a peer that has deleted its copy because of this one.
+     */
     private void retireShard(ShardId shard, Slot slot, RegionLink.View view) {
         slot.obsoleteCatalogSeqNo =
                 Math.min(slot.obsoleteCatalogSeqNo, view.latestCatalog().seqNo());
-        if (view.pointCatalog().seqNo() >= slot.obsoleteCatalogSeqNo) {
-            deleteShard(shard, slot);
-        } else {
+        if (slot.withdrawnNanos == null) {
+            slot.withdrawnNanos = loop.getNanoTime();
             closeReplica(shard, slot);
             link.removeReplica(shard);
+        }
+        // The view's point may be older than the region's, which may read the shard under a catalog between the view's
+        // two.
+        if (view.pointCatalog().seqNo() >= slot.obsoleteCatalogSeqNo
+                && view.confirmedNanos() - slot.withdrawnNanos > loop.scaleTimeout(DELETION_DELAY.toNanos())) {
+            deleteShard(shard, slot);
         }
     }
 

@@ -117,7 +117,7 @@ final class ShardFeed implements ShardApplier.Owner {
             planRestore(region, sinceNanos);
         } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
             RecoveryPlanner planner = new RecoveryPlanner(region, shard);
-            if (!region.isPlacedHere(shard)
+            if (!region.isRestoredHere(shard)
                     || !listCopySources(planner).isEmpty()
                     || !planner.isBackfillRunner(getDocumentsDone())) {
                 LOG.info("Shard {} stops its backfill, which the region does not need from this replica", shard);
@@ -225,7 +225,7 @@ final class ShardFeed implements ShardApplier.Owner {
     }
 
     private void planRestore(RegionSnapshot region, long waitingSinceNanos) {
-        if (!region.isPlacedHere(shard)) {
+        if (!region.isRestoredHere(shard)) {
             return;
         }
         long now = context.loop().getNanoTime();

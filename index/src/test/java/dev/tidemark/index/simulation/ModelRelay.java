@@ -83,11 +83,12 @@ final class ModelRelay {
                 .count();
     }
 
-    RegionLink.View createView() {
+    RegionLink.View createView(long nanoTime) {
         Map<String, List<ReplicaStatus>> replicas = new LinkedHashMap<>();
         liveNodes.forEach(
                 node -> replicas.put(node, List.copyOf(statusesByNode.get(node).values())));
-        return new RegionLink.View(point, getCatalog(point), getCatalog(getLatestTick()), getLatestTick(), replicas);
+        return new RegionLink.View(
+                point, getCatalog(point), getCatalog(getLatestTick()), getLatestTick(), replicas, nanoTime);
     }
 
     ChannelClient createClient(EventLoop loop) {

@@ -235,6 +235,33 @@ class RecoveryTest {
     }
 
     @Test
+    void nodeWithAnOutdatedViewKeepsTheFilesOfAMovedReplica() {
+        region.home.moveReplicas(List.of(List.of("b")));
+        region.awaitCondition(
+                "the replica is withdrawn",
+                () -> region.relay.statusesByNode.get("a").isEmpty());
+        region.isolatedNodes.add("a");
+        region.home.moveReplicas(PLACEMENT);
+        region.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(region.countStoredShards()).isEqualTo(2);
+
+        region.isolatedNodes.clear();
+        region.awaitConvergence();
+    }
+
+    @Test
+    void movedReplicaCatchesUpWhileItsNewHolderIsDown() throws IOException {
+        region.crashNode("c");
+        region.home.moveReplicas(List.of(List.of("c")));
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.relay.connected = false;
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.relay.reconnectPastRetention();
+        long gapEndSeqNo = region.home.getSeqNo();
+        region.awaitCondition("the point has passed the gap", () -> region.relay.point.seqNo() >= gapEndSeqNo);
+    }
+
+    @Test
     void replayFloorOfAnIdleShardAdvances() {
         region.writing = false;
         region.simulation.runFor(Duration.ofSeconds(2));

@@ -34,9 +34,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -64,6 +66,10 @@ final class SimulatedRegion implements AutoCloseable {
     final RandomGenerator random;
     final Map<String, NodeProcess> processes = new TreeMap<>();
     final List<BackfillRequest> homeRequests = new ArrayList<>();
+
+    /** The nodes that receive no further view. */
+    final Set<String> isolatedNodes = new HashSet<>();
+
     final ModelHome home;
     final ModelRelay relay;
     boolean writing = true;
@@ -170,7 +176,7 @@ final class SimulatedRegion implements AutoCloseable {
         processes.values().forEach(process -> process.storage().stopBackgroundWork());
     }
 
-    private int countStoredShards() {
+    int countStoredShards() {
         int shardCount = 0;
         for (NodeProcess process : processes.values()) {
             try {
@@ -232,12 +238,20 @@ final class SimulatedRegion implements AutoCloseable {
     private RegionLink startLink(String node, EventLoop loop, Consumer<RegionLink.View> listener) {
         ArrayDeque<RegionLink.View> views = new ArrayDeque<>();
         loop.schedulePeriodically(Duration.ofMillis(80), () -> {
+            if (isolatedNodes.contains(node)) {
+                return;
+            }
             // The replicas' reports reach a node later than the point does.
-            RegionLink.View view = relay.createView();
+            RegionLink.View view = relay.createView(loop.getNanoTime());
             views.add(view);
             RegionLink.View older = views.size() > 3 ? views.remove() : views.element();
             listener.accept(new RegionLink.View(
-                    view.point(), view.pointCatalog(), view.latestCatalog(), view.latestTick(), older.replicas()));
+                    view.point(),
+                    view.pointCatalog(),
+                    view.latestCatalog(),
+                    view.latestTick(),
+                    older.replicas(),
+                    older.confirmedNanos()));
         });
         Map<ShardId, ReplicaStatus> statuses = relay.statusesByNode.get(node);
         return new RegionLink() {

@@ -1,9 +1,12 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.channel.readpoint.RegisterProtocol;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Request;
 
 /** The checkers of I3 to I9. Each is called by every event that can violate its invariant. */
 record Checkers(
@@ -35,6 +38,13 @@ record Checkers(
             durability.checkPoint(region, point);
             cutover.checkPoint(region, previous, point);
             points.setPoint(region, point);
+        }
+    }
+
+    void checkResponse(Address responder, Request<?> request, Object response) {
+        restart.checkResponse(responder, request, response);
+        if (request instanceof RegisterProtocol.Exchange) {
+            durability.recordVote(responder.node());
         }
     }
 

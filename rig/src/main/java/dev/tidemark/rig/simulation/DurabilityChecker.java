@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 
 /**
  * I5: a published point is synced on a majority of the relays, and no replica deletes the commit that leads back to
@@ -19,9 +18,10 @@ import java.util.function.LongPredicate;
 final class DurabilityChecker extends Checker {
     private final Map<String, Long> highestSyncedSeqNos = new HashMap<>();
     private final Map<String, Long> storedSeqNos = new HashMap<>();
-    private final Map<ReplicaId, Long> openSeqNos = new HashMap<>();
+    private final Map<ReplicaId, Long> withdrawalSeqNos = new HashMap<>();
     private final Map<ReplicaId, Long> firstHeldSeqNos = new HashMap<>();
     private final Set<String> damagedNodes = new HashSet<>();
+    private final Set<String> votedRelays = new HashSet<>();
 
     DurabilityChecker(Reference reference) {
         super("I5", reference);
@@ -30,6 +30,18 @@ final class DurabilityChecker extends Checker {
     /** Notes that {@code node} may have lost synced data. */
     void recordDiskDamage(NodeSpec node) {
         damagedNodes.add(node.name());
+        votedRelays.remove(node.name());
+    }
+
+    void recordVote(String relay) {
+        votedRelays.add(relay);
+    }
+
+    /** Counts the voters at the point that have not voted since their disk was created or damaged. */
+    long countEmptyRegisters(String region) {
+        return history.getCatalogAt(points.getPoint(region).seqNo()).topology().listVotingRelays(region).stream()
+                .filter(relay -> !votedRelays.contains(relay))
+                .count();
     }
 
     /** Returns whether {@code node} has ever lost synced data. */
@@ -65,7 +77,12 @@ final class DurabilityChecker extends Checker {
     }
 
     void recordShardOpening(ReplicaId replica) {
-        openSeqNos.put(replica, getPointSeqNo(replica));
+        withdrawalSeqNos.remove(replica);
+    }
+
+    /** Notes that a node, which knows the point {@code pointSeqNo}, has stopped reporting {@code replica}. */
+    void recordWithdrawal(ReplicaId replica, long pointSeqNo) {
+        withdrawalSeqNos.putIfAbsent(replica, pointSeqNo);
     }
 
     void recordHeldTick(ReplicaId replica, Tick tick) {
@@ -82,28 +99,24 @@ final class DurabilityChecker extends Checker {
         firstHeldSeqNos.remove(replica);
     }
 
-    /** Returns whether the replica was dropped at or before the point, and a successor has held a tick up to it. */
+    /**
+     * Returns whether the replica was dropped between its withdrawal and the point, and a node that has been a holder since
+     * then has a copy that has held a tick up to the point. A later catalog may place the replica again while it is deleted.
+     */
     private boolean hasMoved(ReplicaId replica, String region) {
         long pointSeqNo = getPointSeqNo(replica);
-        return isDropped(replica, region, pointSeqNo)
-                && history.listCatalogSeqNosFrom(pointSeqNo).stream()
+        List<Long> seqNosSinceDrop =
+                history.listCatalogSeqNosFrom(withdrawalSeqNos.getOrDefault(replica, pointSeqNo)).stream()
+                        .dropWhile(seqNo -> history.listHolders(region, replica.shard(), seqNo)
+                                .contains(replica.node()))
+                        .toList();
+        return !seqNosSinceDrop.isEmpty()
+                && seqNosSinceDrop.getFirst() <= pointSeqNo
+                && seqNosSinceDrop.stream()
                         .flatMap(seqNo -> history.listHolders(region, replica.shard(), seqNo).stream())
                         .anyMatch(node -> !node.equals(replica.node())
                                 && firstHeldSeqNos.getOrDefault(new ReplicaId(node, replica.shard()), Long.MAX_VALUE)
                                         <= pointSeqNo);
-    }
-
-    /** A deletion that follows a drop may still be in progress when a later catalog places the replica again. */
-    private boolean isDropped(ReplicaId replica, String region, long pointSeqNo) {
-        LongPredicate isPlacedAt =
-                seqNo -> history.listHolders(region, replica.shard(), seqNo).contains(replica.node());
-        long openSeqNo = openSeqNos.getOrDefault(replica, pointSeqNo);
-        return !isPlacedAt.test(pointSeqNo)
-                || history.listCatalogSeqNosFrom(openSeqNo).stream()
-                        .anyMatch(seqNo -> seqNo > openSeqNo
-                                && seqNo <= pointSeqNo
-                                && isPlacedAt.test(seqNo - 1)
-                                && !isPlacedAt.test(seqNo));
     }
 
     private long getPointSeqNo(ReplicaId replica) {

@@ -100,10 +100,12 @@ final class IndexNode {
 
     private final class CheckedLink implements RegionLink {
         private final RegionLink delegate;
+        private long pointSeqNo;
 
         CheckedLink(RoleContext context, Consumer<View> listener) {
             delegate = RelayRegionLink.start(context, new SimulatedDisk(), Runnable::run, view -> {
                 checkers.observePoint(spec.region(), view.point());
+                pointSeqNo = view.point().seqNo();
                 listener.accept(view);
             });
         }
@@ -128,6 +130,7 @@ final class IndexNode {
         @Override
         public void removeReplica(ShardId shard) {
             statuses.remove(shard);
+            checkers.durability().recordWithdrawal(new ReplicaId(spec.name(), shard), pointSeqNo);
             delegate.removeReplica(shard);
         }
     }

@@ -15,7 +15,7 @@ final class IsolatedPowerLoss {
     private final String region;
     private final List<IndexMetadata> servedIndexes;
 
-    /** Notes the indexes that {@code region} serves now. With two damaged disks, it need not serve any again. */
+    /** Notes the indexes that {@code region} serves now. With two damaged disks, or two empty registers, it need not serve any again. */
     IsolatedPowerLoss(SimulatedCluster cluster, String region) {
         this.cluster = cluster;
         this.region = region;
@@ -41,6 +41,7 @@ final class IsolatedPowerLoss {
                 .filter(node -> !durability.isDamaged(node.getSpec()))
                 .toList();
         return intactNodes.size() >= cluster.listNodes(region).size() - 1
+                && durability.countEmptyRegisters(region) < 2
                 && index.listShards(index.getActiveGeneration(region)).stream()
                         .allMatch(shard -> intactNodes.stream()
                                 .flatMap(node -> node.findIndex().stream())

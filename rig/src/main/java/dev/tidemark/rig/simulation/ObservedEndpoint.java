@@ -67,7 +67,7 @@ final class ObservedEndpoint implements Endpoint {
                 executor,
                 (sender, request) -> handler.apply(sender, request).thenApply(response -> {
                     R sent = request.getResponseType().cast(defect.replaceMessage(response));
-                    checkers.restart().checkResponse(getAddress(), request, sent);
+                    checkers.checkResponse(getAddress(), request, sent);
                     return sent;
                 }));
     }
