@@ -84,3 +84,10 @@ Its set-up let one empty relay skip a gap while both peers were down, which a re
 starts two empty relays. The assertions are unchanged: the only live relays lack the shard's position, and the shard must
 wait for the third. The new set-up failed at first, and the product was changed: a shard gave up after 400 ms although a
 live relay had yet to receive its position. The relay that stayed down had hidden that.
+
+## The simulation's lasting fault, and corruption that is found late
+
+`LastingFault` demands that a region which has become current stays so. It already started again when the catalog changed
+meanwhile. It now also does when a replica on an unaffected node fails, at most ten times in all. Such a failure needs an
+injected disk fault, or it fails the seed by itself, and with the lasting fault it can leave a shard without any replica.
+The region must still become current again, and then stay so for the whole period.

@@ -1,11 +1,13 @@
 package dev.tidemark.channel.backfill;
 
+import dev.tidemark.channel.backfill.PacedBackfillRequest.TimedChunk;
 import dev.tidemark.channel.uplink.WatchedCall;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.List;
@@ -27,12 +29,12 @@ public final class BackfillClient {
      * 429 or 503 the caller tries again.
      */
     public CompletableFuture<BackfillChunk> fetchFromHome(BackfillRequest request) {
-        return callRelay(request)
+        PacedBackfillRequest paced = new PacedBackfillRequest(request);
+        return callPresumedRelay(paced)
                 .exceptionallyCompose(failure -> {
                     if (Futures.unwrapFailure(failure) instanceof ApiException declined
                             && declined.getStatus() == PacedBackfillRequest.NOT_WAN_RELAY_STATUS) {
-                        presumedWanRelay = declined.getReason();
-                        return callRelay(request);
+                        return callWanRelay(declined.getReason(), paced);
                     }
                     return CompletableFuture.failedFuture(failure);
                 })
@@ -44,21 +46,42 @@ public final class BackfillClient {
                 });
     }
 
-    private CompletableFuture<PacedBackfillRequest.TimedChunk> callRelay(BackfillRequest request) {
-        List<String> relays =
-                context.getTopology().listVotingRelays(context.node().region());
+    private CompletableFuture<TimedChunk> callPresumedRelay(PacedBackfillRequest paced) {
+        List<String> relays = listRelays();
         int first = Math.max(0, relays.indexOf(presumedWanRelay));
         for (int i = 0; i < relays.size(); i++) {
             String relay = relays.get((first + i) % relays.size());
             if (context.endpoint().isResponsive(relay)) {
-                Address address = new Address(relay, Role.RELAY);
-                return WatchedCall.watchNode(
-                        context,
-                        relay,
-                        BackfillForwarder.MAX_SILENCE,
-                        context.endpoint().call(address, Lane.BULK, new PacedBackfillRequest(request), TIMEOUT));
+                return callRelay(context, relay, paced);
             }
         }
         return CompletableFuture.failedFuture(ApiException.unavailable("no relay of the region is responsive"));
+    }
+
+    /** The other replicas leave the backfill to this node, so it must progress even if it cannot reach {@code wanRelay}. */
+    private CompletableFuture<TimedChunk> callWanRelay(String wanRelay, PacedBackfillRequest paced) {
+        presumedWanRelay = wanRelay;
+        if (context.endpoint().isResponsive(wanRelay)) {
+            return callRelay(context, wanRelay, paced);
+        }
+        return listRelays().stream()
+                .filter(relay -> !relay.equals(context.node().name())
+                        && context.endpoint().isResponsive(relay))
+                .findFirst()
+                .map(proxy -> callRelay(context, proxy, new ProxiedBackfillRequest(wanRelay, paced)))
+                .orElseGet(() -> CompletableFuture.failedFuture(
+                        ApiException.unavailable("relay [" + wanRelay + "] is not responsive")));
+    }
+
+    private List<String> listRelays() {
+        return context.getTopology().listVotingRelays(context.node().region());
+    }
+
+    static CompletableFuture<TimedChunk> callRelay(RoleContext context, String relay, Request<TimedChunk> request) {
+        return WatchedCall.watchNode(
+                context,
+                relay,
+                BackfillForwarder.MAX_SILENCE,
+                context.endpoint().call(new Address(relay, Role.RELAY), Lane.BULK, request, TIMEOUT));
     }
 }

@@ -39,6 +39,7 @@ final class MaxRegister {
     private static final int MAX_WAITING_REQUESTS = 4_096;
     private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MERGE_RETRY_DELAY = Duration.ofMillis(100);
+    private static final Duration INCARNATION_POLL_INTERVAL = Duration.ofSeconds(1);
 
     /** A request that is answered once {@code poll} returns true. */
     private record WaitingRequest(BooleanSupplier poll, CompletableFuture<RegisterValue> response) {}
@@ -78,6 +79,30 @@ final class MaxRegister {
         });
         VotingSet storedSet = getVotingSet();
         context.loop().execute(() -> mergePeers(storedSet, 0));
+        context.loop().schedulePeriodically(INCARNATION_POLL_INTERVAL, this::pollOwnIncarnation);
+    }
+
+    /**
+     * A peer can learn the number of an earlier incarnation of this relay from the third relay, after it has answered the
+     * merge. It would then fence every reply of this process. Adopting that number is what the merge's first round does.
+     */
+    private void pollOwnIncarnation() {
+        if (!isVoting()) {
+            return;
+        }
+        for (String peer : getVotingSet().listRelays()) {
+            if (!peer.equals(localNode)) {
+                context.endpoint()
+                        .call(
+                                new Address(peer, Role.RELAY),
+                                Lane.CONTROL,
+                                new RegisterMerge(0, VotingSet.UNKNOWN),
+                                MERGE_TIMEOUT)
+                        .thenAcceptAsync(
+                                value -> store.raise(Tick.ZERO, Map.of(localNode, value.getIncarnation(localNode))),
+                                context.loop());
+            }
+        }
     }
 
     VotingSet getVotingSet() {

@@ -1,6 +1,7 @@
 package dev.tidemark.channel.relay;
 
 import dev.tidemark.channel.backfill.BackfillForwarder;
+import dev.tidemark.channel.backfill.ProxiedBackfillRequest;
 import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.channel.stream.HoleRepair;
 import dev.tidemark.channel.stream.InboundStream;
@@ -77,6 +78,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         selector = new ParentSelector(context, log, subscriber);
         repair = new HoleRepair(log, subscriber);
         forwarder = new BackfillForwarder(context, this);
+        ProxiedBackfillRequest.registerHandler(context);
         timers = List.of(
                 context.loop().schedulePeriodically(POLL_INTERVAL, selector::pollSources),
                 context.loop().schedulePeriodically(SELECT_INTERVAL, this::updateParent));

@@ -12,8 +12,10 @@ import dev.tidemark.transport.simulation.SimulatedDisk;
 import dev.tidemark.transport.simulation.SimulatedNetwork.MessageFaults;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,23 @@ class ReadPointSimulationTest {
         region.network.getProcess(RELAYS.get(0)).kill();
         restartRelay(RELAYS.get(1), new SimulatedDisk());
         region.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(violation).isNull();
+        assertThat(highestFinishedRead.number())
+                .isGreaterThan(region.getCommittedTick().number() - 4);
+    }
+
+    @Test
+    void progressesWhenOnlyAPeerKnowsTheRelaysEarlierIncarnation() {
+        startRegion(7);
+        Set<String> blockedRelays = new HashSet<>(RELAYS.subList(0, 2));
+        region.network.setPartition((from, to) -> from.equals(RELAYS.get(2)) && blockedRelays.contains(to));
+        RELAYS.subList(0, 2).forEach(relay -> restartRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(1));
+        blockedRelays.remove(RELAYS.get(0));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.network.getProcess(RELAYS.get(2)).kill();
+        region.simulation.runFor(Duration.ofSeconds(3));
+
         assertThat(violation).isNull();
         assertThat(highestFinishedRead.number())
                 .isGreaterThan(region.getCommittedTick().number() - 4);

@@ -136,6 +136,23 @@ class RelayTreeTest {
     }
 
     @Test
+    void sendsBackfillsThroughAPeerWhileTheWanRelayIsUnreachable() {
+        SimulatedChannel channel = new SimulatedChannel(14, Map.of(), 3, "eu").startNodes();
+        BackfillClient client =
+                new BackfillClient(channel.network.startRole("eu-index", Role.INDEX, Settings.DEFAULTS));
+        BackfillRequest request = new BackfillRequest(1, HashRange.ALL, 0, 0, 1000);
+        channel.network.setPartition((from, to) -> from.equals("eu-index") && to.equals("eu-1"));
+        CompletableFuture<BackfillChunk> proxied = client.fetchFromHome(request);
+        channel.simulation.runFor(SECOND);
+        assertThat(proxied).isCompleted();
+        assertThat(channel.getLink("eu-1").bulkWanBytes())
+                .isEqualTo(proxied.join().payload().length);
+
+        channel.network.getProcess("eu-1").pause();
+        channel.waitUntil(client.fetchFromHome(request)::isDone, Duration.ofSeconds(2));
+    }
+
+    @Test
     void convergesOnTheLongestLogWhileCutOff() {
         SimulatedChannel channel = new SimulatedChannel(4, Map.of(), 3, "eu").startNodes();
         channel.killNode("eu-1");

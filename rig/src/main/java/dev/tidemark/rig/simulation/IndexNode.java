@@ -46,6 +46,7 @@ final class IndexNode {
     private final Checkers checkers;
     private final ReplicaManager manager;
     private final Map<ShardId, ReplicaStatus> statuses = new LinkedHashMap<>();
+    private int failureCount;
 
     IndexNode(RoleContext context, MemoryNodeStorage storage, IndexExecutors executors, Checkers checkers) {
         this.spec = context.node();
@@ -73,6 +74,11 @@ final class IndexNode {
 
     Map<ShardId, ReplicaStatus> getStatuses() {
         return statuses;
+    }
+
+    /** Counts the failures of replicas in this process. Each has an injected disk fault as its cause. */
+    int getFailureCount() {
+        return failureCount;
     }
 
     boolean holdsTick(ShardId shard, Tick tick) {
@@ -124,6 +130,7 @@ final class IndexNode {
             if (status.state() == ReplicaStatus.State.FAILED && !storage.hasInjectedError()) {
                 throw new AssertionError("replica " + replica + " failed without a disk fault; see the log");
             }
+            failureCount += status.state() == ReplicaStatus.State.FAILED ? 1 : 0;
             delegate.updateReplica(status);
         }
 

@@ -78,6 +78,7 @@ final class LastingFault {
         long faultSeqNo = cluster.getHistory().getState().seqNo();
         FreshnessDemand demand = new FreshnessDemand(0, MAX_LAG, Duration.ZERO);
         for (int attempt = 1; ; attempt++) {
+            int failureCount = countReplicaFailures();
             if (!cluster.waitUntil(() -> areRegionsCurrent(regions, faultSeqNo), Convergence.TIMEOUT)) {
                 throw createFailure("a region is not current");
             }
@@ -88,9 +89,11 @@ final class LastingFault {
                     () -> !isServing(Scenario.selectElement(cluster.getRandom(), regions), demand), duration)) {
                 break;
             }
-            // An index that a delayed request creates, or a shard that moves, need not be served at once. The region
-            // must then become current again, and stay so.
-            if (indexes.equals(listIndexes()) || attempt == MAX_ATTEMPT_COUNT) {
+            // An index that a delayed request creates, or a shard that moves, need not be served at once, and
+            // a commit that was corrupted earlier is a second fault when it is found. The region must then become
+            // current again, and stay so.
+            if ((indexes.equals(listIndexes()) && failureCount == countReplicaFailures())
+                    || attempt == MAX_ATTEMPT_COUNT) {
                 throw createFailure("a region has stopped serving fresh reads");
             }
         }
@@ -151,6 +154,14 @@ final class LastingFault {
         return cluster.listNodes(region).stream()
                 .filter(node -> !affectedNodes.contains(node))
                 .toList();
+    }
+
+    private int countReplicaFailures() {
+        return cluster.listNodes().stream()
+                .filter(node -> !affectedNodes.contains(node))
+                .flatMap(node -> node.findIndex().stream())
+                .mapToInt(IndexNode::getFailureCount)
+                .sum();
     }
 
     private List<IndexMetadata> listIndexes() {
