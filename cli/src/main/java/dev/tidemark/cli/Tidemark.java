@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ReseedCommand.class,
             SimulateCommand.class,
             BenchCommand.class,
+            CompareCommand.class,
             AuditCommand.class,
             CommandLine.HelpCommand.class,
         })

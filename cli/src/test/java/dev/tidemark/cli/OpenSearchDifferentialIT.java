@@ -10,6 +10,7 @@ import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestResponse;
 import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.rig.local.OpenSearchProcess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -48,7 +49,10 @@ class OpenSearchDifferentialIT {
     void matchesOpenSearch() throws IOException {
         Path reportDirectory = TestCluster.createEmptyDirectory("differential-report");
         try (var process = new OpenSearchProcess(
-                        Path.of(System.getenv("TIDEMARK_OPENSEARCH_HOME")), reportDirectory.resolve("opensearch.log"));
+                        Path.of(System.getenv("TIDEMARK_OPENSEARCH_HOME")),
+                        reportDirectory.resolve("opensearch.log"),
+                        Map.of(),
+                        List.of("-Xmx1g"));
                 var cluster = TestCluster.start(
                         "differential",
                         LocalClusterSpec.builder()

@@ -1,6 +1,8 @@
 package dev.tidemark.rig.bench;
 
 import dev.tidemark.rig.client.CredentialOptions;
+import dev.tidemark.rig.client.Credentials;
+import dev.tidemark.rig.local.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +38,7 @@ public final class BenchOptions {
     @Mixin
     CredentialOptions credentialOptions = new CredentialOptions();
 
-    @Option(names = "--opensearch", description = "The target is plain OpenSearch: no lag and no watermark checks.")
+    @Option(names = "--opensearch", description = "The target is plain OpenSearch: sampled lag, no watermark checks.")
     boolean openSearch;
 
     @Option(names = "--index", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
@@ -102,6 +104,18 @@ public final class BenchOptions {
             paramLabel = "REGION",
             description = "Regions that get searches, or 'farthest'. Default: all.")
     List<String> searchRegions = new ArrayList<>();
+
+    @Option(
+            names = "--search-phases",
+            split = ",",
+            paramLabel = "MIX:TIME",
+            description = "Consecutive phases, each of none, mix, unique, CLASS/mix or CLASS/unique.")
+    List<String> searchPhases = new ArrayList<>();
+
+    @Option(
+            names = "--skip-probes",
+            description = "Measures no lag and samples no writes, so that CPU time is that of the load.")
+    boolean skipProbes;
 
     @Option(names = "--warm-up", paramLabel = "TIME", description = "Unmeasured traffic before the run. Default: 10s.")
     Duration warmUp = Duration.ofSeconds(10);
@@ -239,6 +253,13 @@ public final class BenchOptions {
                 List.of("auto", "home", "local").contains(rebuildSource),
                 "--rebuild-source must be auto, home or local");
         require(!openSearch || (rebuildAt == null && outageAt == null), "--opensearch excludes rebuilds and outages");
+        require(!skipProbes || outageAt == null, "--skip-probes excludes --outage-at");
+        SearchPhase.parsePhases(this);
+    }
+
+    Credentials loadCredentials() {
+        return credentialOptions.loadCredentials(
+                clusterDirectory == null ? Credentials.NONE : LocalCluster.loadCredentials(clusterDirectory));
     }
 
     static void require(boolean condition, String message) {
@@ -260,6 +281,8 @@ public final class BenchOptions {
         flags.put("write-rate", String.valueOf(writeRate));
         flags.put("search-rate", String.valueOf(searchRate));
         flags.put("search-regions", searchRegions.toString());
+        flags.put("search-phases", searchPhases.toString());
+        flags.put("skip-probes", String.valueOf(skipProbes));
         flags.put("warm-up", warmUp.toString());
         flags.put("duration", duration.toString());
         flags.put("max-lag", maxLag.toString());

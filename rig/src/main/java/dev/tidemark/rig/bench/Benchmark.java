@@ -1,12 +1,10 @@
 package dev.tidemark.rig.bench;
 
 import dev.tidemark.rig.bench.Checks.Check;
-import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestResponse;
 import dev.tidemark.rig.client.RestTarget;
-import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.workload.ListingGenerator;
 import dev.tidemark.rig.workload.ListingLoader;
 import dev.tidemark.rig.workload.ParallelTasks;
@@ -44,20 +42,23 @@ public final class Benchmark {
     /** Prints the report to {@code output} and progress to {@code log}. Returns false if any check failed. */
     public static boolean run(BenchOptions options, PrintWriter output, Consumer<String> log)
             throws IOException, InterruptedException {
+        Report report = execute(options, log);
+        report.print(output);
+        return report.getViolationCount() == 0;
+    }
+
+    static Report execute(BenchOptions options, Consumer<String> log) throws IOException, InterruptedException {
         options.validate();
         Stream.of(options.csvFile, options.stateFile).forEach(Benchmark::requireParentDirectory);
         Targets targets = Targets.resolve(options);
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_IO_THREADS);
-        Credentials credentials = options.credentialOptions.loadCredentials(
-                options.clusterDirectory == null
-                        ? Credentials.NONE
-                        : LocalCluster.loadCredentials(options.clusterDirectory));
-        try (RestClient client = new RestClient(threadCount, credentials);
+
+        try (RestClient client = new RestClient(threadCount, options.loadCredentials());
                 ProcessGroup group = ProcessGroup.join(options)) {
             Assignment assignment = Assignment.negotiate(options, targets, group);
             ListingGenerator listings = new ListingGenerator(options.seed, options.listingCount);
             return new Benchmark(new BenchContext(options, targets, group, assignment, client, listings, log))
-                    .runPhases(output);
+                    .runPhases();
         }
     }
 
@@ -67,7 +68,7 @@ public final class Benchmark {
                 directory == null || Files.isDirectory(directory), "directory " + directory + " does not exist");
     }
 
-    private boolean runPhases(PrintWriter output) throws IOException, InterruptedException {
+    private Report runPhases() throws IOException, InterruptedException {
         RunEvents events = new RunEvents(options, context.targets(), context.openHome(), context.log());
         if (options.processIndex == 0 && !options.skipLoad) {
             createIndex();
@@ -77,8 +78,7 @@ public final class Benchmark {
         PartitionState state = prepareListings();
         Report report = new Report(context, (System.nanoTime() - loadStartNanos) / 1e9);
         if (options.loadOnly) {
-            report.print(output);
-            return true;
+            return report;
         }
         WriteLoad writeLoad = state == null
                 ? null
@@ -116,12 +116,11 @@ public final class Benchmark {
                 events.getRebuildSecondsByRegion(),
                 results.stream().map(ProcessResult::outcome).toList());
         report.addChecks(allChecks);
-        report.print(output);
         if (options.csvFile != null) {
             TimeSeriesFile.write(
                     options.csvFile, allMeasurements, clock, context.targets().getRegions());
         }
-        return allChecks.getViolationCount() == 0;
+        return report;
     }
 
     /** Returns once every region holds all listings. The result is null in a process that does not write. */

@@ -13,7 +13,7 @@ import java.util.function.LongUnaryOperator;
 
 /** Searches one region every 10 ms, open loop, and logs the watermarks that it sees. */
 final class LagProbe {
-    private static final Duration INTERVAL = Duration.ofMillis(10);
+    static final Duration INTERVAL = Duration.ofMillis(10);
     private static final String QUERY = "{\"size\":1,\"_source\":false,\"track_total_hits\":false}";
 
     /** One response; the times are run times. */

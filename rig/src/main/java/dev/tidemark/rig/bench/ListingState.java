@@ -11,6 +11,12 @@ record ListingState(int contentRevision, int priceRevision, int version) {
         return version > 0;
     }
 
+    boolean hasSameSource(ListingState other) {
+        return exists() == other.exists()
+                && contentRevision == other.contentRevision
+                && priceRevision == other.priceRevision;
+    }
+
     Listing createSource(ListingGenerator listings, long id) {
         return listings.createListing(id, contentRevision).withPrice(listings.createPrice(id, priceRevision));
     }

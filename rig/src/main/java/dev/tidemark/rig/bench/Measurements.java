@@ -70,6 +70,12 @@ final class Measurements {
         return sumSeries(name -> name.startsWith(prefix), window);
     }
 
+    Histogram sumPrefix(String prefix, List<Window> windows) {
+        Histogram sum = new Histogram(SIGNIFICANT_DIGITS);
+        windows.forEach(window -> sum.add(sumPrefix(prefix, window)));
+        return sum;
+    }
+
     Histogram sumSeries(Predicate<String> nameFilter, Window window) {
         Histogram sum = new Histogram(SIGNIFICANT_DIGITS);
         seriesByName.forEach((name, series) -> {

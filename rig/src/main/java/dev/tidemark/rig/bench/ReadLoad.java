@@ -5,11 +5,13 @@ import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.workload.ListingIndex;
 import dev.tidemark.rig.workload.OpenLoop;
 import dev.tidemark.rig.workload.SearchGenerator;
+import dev.tidemark.rig.workload.SearchMix;
 import dev.tidemark.rig.workload.SearchQuery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /** The searches that this process sends to one region. Each method blocks until the end of the run. */
@@ -26,15 +28,20 @@ record ReadLoad(
     private record Search(SearchQuery query, RestRequest request, boolean checked) {}
 
     /** Sends the measured searches. */
-    void runSearches(double searchesPerSecond, double checkRatio, SplittableRandom random)
+    void runSearches(double searchesPerSecond, List<SearchPhase> phases, double checkRatio, SplittableRandom random)
             throws IOException, InterruptedException {
         RunClock clock = recorder.clock();
         PendingRequests pendingRequests = new PendingRequests();
         OpenLoop.createPoisson(
                         clock.startNanos(), searchesPerSecond, clock.warmUp().dividedBy(2), random.split())
-                .run(
+                .runFiltered(
                         clock.getTotalDuration(),
-                        () -> createSearch(checkRatio, random),
+                        runTime -> {
+                            SearchMix mix = SearchPhase.findMix(phases, runTime);
+                            return mix.rateRatio() == 1 || random.nextDouble() < mix.rateRatio()
+                                    ? Optional.of(createSearch(mix, checkRatio, random))
+                                    : Optional.empty();
+                        },
                         (search, scheduledNanos) -> pendingRequests.track(monitor.sendRead(
                                 target, search.request(), "search", scheduledNanos, read -> {
                                     SearchQuery query = search.query();
@@ -54,7 +61,7 @@ record ReadLoad(
         createSampleSchedule()
                 .run(
                         recorder.clock().getTotalDuration(),
-                        () -> createSearch(1, random),
+                        () -> createSearch(SearchMix.STANDARD, 1, random),
                         (search, scheduledNanos) -> pendingRequests.track(monitor.sendRead(
                                 target,
                                 search.request(),
@@ -92,8 +99,8 @@ record ReadLoad(
         return OpenLoop.createPeriodic(recorder.clock().startNanos(), SAMPLE_INTERVAL);
     }
 
-    private Search createSearch(double checkRatio, SplittableRandom random) {
-        SearchQuery query = queries.createQuery(random);
+    private Search createSearch(SearchMix mix, double checkRatio, SplittableRandom random) {
+        SearchQuery query = queries.createQuery(mix, random);
         return new Search(
                 query,
                 RestRequest.create("POST", index.getPath("/_search"), query.toJson()),

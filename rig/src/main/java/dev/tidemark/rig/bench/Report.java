@@ -7,6 +7,7 @@ import dev.tidemark.rig.workload.SearchQuery;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,6 +17,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** Builds the table and the JSON line. Results of different versions are compared, so JSON keys must not change. */
 final class Report {
     private static final String ROW_FORMAT = "%-34s %12s %10s %9s %9s %9s %9s %9s";
+
+    private static final String VIOLATION_PREFIX = "VIOLATION";
 
     private final BenchOptions options;
     private final Targets targets;
@@ -86,6 +89,7 @@ final class Report {
                     measurements.sumSeries(Series.DELAY + kind, measured),
                     measured);
         }
+        addPhases(measurements);
         addFailures(measurements);
         addCpu(measurements, writes.getTotalCount(), searches.getTotalCount());
         addWanBytes(measurements, writes.getTotalCount());
@@ -107,6 +111,32 @@ final class Report {
                     .max()
                     .ifPresent(value -> json.withObject(pointer + "/worst").put(key, value));
         }
+    }
+
+    /** Phases of the same mix are reported together. */
+    private void addPhases(Measurements measurements) {
+        Map<String, List<Window>> windowsByMix = new LinkedHashMap<>();
+        for (SearchPhase phase : SearchPhase.parsePhases(options)) {
+            windowsByMix
+                    .computeIfAbsent(phase.mix().name(), _ -> new ArrayList<>())
+                    .add(phase.getMeasuredWindow());
+        }
+        windowsByMix.forEach((mix, windows) -> {
+            String pointer = "/phases/" + mix.replace("/", "~1");
+            Window total = new Window(
+                    0, windows.stream().mapToInt(Window::getSecondCount).sum());
+            addRow(pointer + "/searches", "phase " + mix, measurements.sumPrefix(Series.SEARCH, windows), total);
+            addRow(pointer + "/lag", "  lag", measurements.sumPrefix(Series.LAG, windows), total);
+            for (String roles : measurements.getSuffixes(Series.CPU)) {
+                long micros = windows.stream()
+                        .mapToLong(window -> measurements
+                                .sumSeries(Series.CPU + roles, window)
+                                .getTotalCount())
+                        .sum();
+                json.withObject(pointer + "/cores").put(roles, (double) (micros / total.getSecondCount()) / 1e6);
+            }
+            addNote("cores in phase %s: %s", mix, json.at(pointer + "/cores"));
+        });
     }
 
     private void addRow(String pointer, String label, Histogram histogram, Window window) {
@@ -244,8 +274,8 @@ final class Report {
                     .put("checked", summary.checkedCount())
                     .put("violations", summary.violationCount());
             summary.examples()
-                    .forEach(example ->
-                            addNote("VIOLATION %s (%,d in all): %s", label, summary.violationCount(), example));
+                    .forEach(example -> addNote(
+                            "%s %s (%,d in all): %s", VIOLATION_PREFIX, label, summary.violationCount(), example));
             if (summary.checkedCount() > 0) {
                 counts.add(label + " " + summary.checkedCount());
             }
@@ -253,6 +283,18 @@ final class Report {
         json.put("violations", checks.getViolationCount());
         addNote("checked: %s", String.join(", ", counts));
         addNote("violations: %,d", checks.getViolationCount());
+    }
+
+    ObjectNode getJson() {
+        return json;
+    }
+
+    long getViolationCount() {
+        return json.path("violations").asLong(0);
+    }
+
+    List<String> getViolationNotes() {
+        return notes.stream().filter(note -> note.startsWith(VIOLATION_PREFIX)).toList();
     }
 
     /** The JSON object is the last line. */
@@ -277,7 +319,7 @@ final class Report {
         return round(histogram.getValueAtPercentile(percentile) / 1e3);
     }
 
-    private static double round(double value) {
+    static double round(double value) {
         return Math.round(value * 100) / 100.0;
     }
 }

@@ -4,11 +4,11 @@ import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.Endpoints;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
@@ -30,27 +30,38 @@ final class ResourceSampler {
     /** Samples this process, the processes named by flags and, in process 0, the nodes of a local cluster. */
     void runCpuSampling(BenchOptions options) throws IOException, InterruptedException {
         Map<String, Long> lastValues = new HashMap<>();
-        Path directory = options.processIndex == 0 ? options.clusterDirectory : null;
+
         runEverySecond(runTime -> {
-            Map<Long, String> namesByPid = new HashMap<>();
+            Map<Long, String> namesByPid = listServerProcesses(options);
             namesByPid.put(ProcessHandle.current().pid(), GENERATOR);
-            options.cpuProcessIds.forEach((name, pid) -> namesByPid.put(pid, name));
-            if (directory != null) {
-                for (Endpoints.Node node : Endpoints.read(directory.resolve("endpoints.json"))
-                        .nodes()
-                        .values()) {
-                    String roles = node.roles().stream()
-                            .map(role -> role.toString().toLowerCase(Locale.ROOT))
-                            .sorted()
-                            .collect(Collectors.joining("+"));
-                    namesByPid.put(node.pid(), roles);
-                }
-            }
-            namesByPid.forEach((pid, name) -> ProcessHandle.of(pid)
-                    .flatMap(process -> process.info().totalCpuDuration())
-                    .ifPresent(cpuTime -> recordIncrease(
-                            lastValues, pid.toString(), Series.CPU + name, cpuTime.toNanos() / 1000, runTime)));
+            namesByPid.forEach((pid, name) -> readCpuMicros(pid)
+                    .ifPresent(
+                            micros -> recordIncrease(lastValues, pid.toString(), Series.CPU + name, micros, runTime)));
         });
+    }
+
+    /** Returns the name, or else the roles, of each process by its id. */
+    static Map<Long, String> listServerProcesses(BenchOptions options) {
+        Map<Long, String> namesByPid = new HashMap<>();
+        options.cpuProcessIds.forEach((name, pid) -> namesByPid.put(pid, name));
+        if (options.processIndex == 0 && options.clusterDirectory != null) {
+            for (Endpoints.Node node : Endpoints.read(options.clusterDirectory.resolve("endpoints.json"))
+                    .nodes()
+                    .values()) {
+                String roles = node.roles().stream()
+                        .map(role -> role.toString().toLowerCase(Locale.ROOT))
+                        .sorted()
+                        .collect(Collectors.joining("+"));
+                namesByPid.put(node.pid(), roles);
+            }
+        }
+        return namesByPid;
+    }
+
+    static Optional<Long> readCpuMicros(long pid) {
+        return ProcessHandle.of(pid)
+                .flatMap(process -> process.info().totalCpuDuration())
+                .map(cpuTime -> cpuTime.toNanos() / 1000);
     }
 
     void runWanSampling(RestTarget home) throws IOException, InterruptedException {

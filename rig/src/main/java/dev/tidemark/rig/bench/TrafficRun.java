@@ -5,6 +5,7 @@ import dev.tidemark.rig.bench.Measurements.Window;
 import dev.tidemark.rig.bench.ProcessGroup.ClockSample;
 import dev.tidemark.rig.bench.RunEvents.Event;
 import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.workload.ParallelTasks;
 import dev.tidemark.rig.workload.SearchGenerator;
 import dev.tidemark.rig.workload.Seeds;
@@ -77,23 +78,27 @@ final class TrafficRun {
         SplittableRandom sampleRandom = searchRandom.split();
         Double searchRate = assignment.searchRates().get(region);
         if (searchRate != null) {
-            tasks.add(_ -> reads.runSearches(searchRate, options.checkRatio, searchRandom));
+            tasks.add(_ ->
+                    reads.runSearches(searchRate, SearchPhase.parsePhases(options), options.checkRatio, searchRandom));
         }
+        if (options.skipProbes) {
+            return;
+        }
+        WriteLoad writes = writeLoad;
+        RestTarget probeTarget = probeClient.openTarget(context.targets().getGateways(region));
         if (options.openSearch) {
+            if (writes != null) {
+                tasks.add(_ -> new CreateLagProbe(writes, recorder).run(monitor, probeTarget, context.getIndex()));
+            }
             return;
         }
         if (assignment.probedRegions().contains(region)) {
-            probes.add(new LagProbe(
-                    monitor,
-                    probeClient.openTarget(context.targets().getGateways(region)),
-                    context.getIndex(),
-                    recorder));
+            probes.add(new LagProbe(monitor, probeTarget, context.getIndex(), recorder));
         }
         // A writer on another machine cannot reach a region during its outage.
         boolean reachable = options.processCount == 1
                 || options.outageAt == null
                 || !region.equals(context.targets().resolveRegion(options.outageRegion));
-        WriteLoad writes = writeLoad;
         if (writes != null && reachable) {
             tasks.add(_ -> reads.runWriteSamples(writes, sampleRandom));
             if (searchRate == null && assignment.searchedRegions().contains(region)) {
@@ -108,7 +113,7 @@ final class TrafficRun {
             tasks.add(_ -> writes.run(context.openHome(), recorder));
         }
         tasks.add(_ -> new ResourceSampler(recorder).runCpuSampling(options));
-        if (options.processIndex == 0 && !options.openSearch) {
+        if (options.processIndex == 0 && !options.openSearch && !options.skipProbes) {
             tasks.add(_ -> new ResourceSampler(recorder).runWanSampling(context.openHome()));
         }
         tasks.add(_ -> logProgress());

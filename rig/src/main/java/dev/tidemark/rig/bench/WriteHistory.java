@@ -217,6 +217,10 @@ final class WriteHistory {
         return scheduledTimes[index];
     }
 
+    Write.Kind getKind(int index) {
+        return kinds[index];
+    }
+
     int getSlot(int index) {
         return slots[index];
     }

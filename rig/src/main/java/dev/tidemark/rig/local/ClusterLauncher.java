@@ -148,7 +148,7 @@ final class ClusterLauncher {
         options.addAll(
                 CORE_COUNT <= SMALL_MACHINE_CORE_COUNT
                         ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
-                        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30"));
+                        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30", "--add-modules=jdk.incubator.vector"));
         String userOptions =
                 System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
         if (!userOptions.isEmpty()) {

@@ -129,6 +129,10 @@ record ClusterProcess(String clusterId, String name, long pid, Path logFile) {
     }
 
     String describeLog() {
+        return describeLog(logFile);
+    }
+
+    static String describeLog(Path logFile) {
         try (RandomAccessFile file = new RandomAccessFile(logFile.toFile(), "r")) {
             byte[] tail = new byte[(int) Math.min(file.length(), LOG_TAIL_BYTES)];
             file.seek(file.length() - tail.length);

@@ -367,7 +367,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private static void removeShutdownHook(Thread hook) {
+    static void removeShutdownHook(Thread hook) {
         try {
             Runtime.getRuntime().removeShutdownHook(hook);
         } catch (IllegalStateException shuttingDown) {

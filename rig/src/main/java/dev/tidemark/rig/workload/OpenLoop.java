@@ -1,8 +1,10 @@
 package dev.tidemark.rig.workload;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -41,11 +43,19 @@ public final class OpenLoop {
      * Returns at the end of {@code duration}, or when the thread is interrupted.
      */
     public <T> void run(Duration duration, Supplier<T> preparer, ObjLongConsumer<T> sender) {
+        runFiltered(duration, _ -> Optional.of(preparer.get()), sender);
+    }
+
+    /** Is {@link #run} with a {@code preparer} that takes the time since the start, and may skip the request. */
+    public <T> void runFiltered(Duration duration, LongFunction<Optional<T>> preparer, ObjLongConsumer<T> sender) {
         Thread thread = Thread.currentThread();
         for (long elapsedNanos = gapFunction.applyAsLong(0);
                 elapsedNanos < duration.toNanos();
                 elapsedNanos += gapFunction.applyAsLong(elapsedNanos)) {
-            T request = preparer.get();
+            Optional<T> request = preparer.apply(elapsedNanos);
+            if (request.isEmpty()) {
+                continue;
+            }
             long scheduledNanos = startNanos + elapsedNanos;
             while (System.nanoTime() - scheduledNanos < 0 && !thread.isInterrupted()) {
                 LockSupport.parkNanos(scheduledNanos - System.nanoTime());
@@ -53,7 +63,7 @@ public final class OpenLoop {
             if (thread.isInterrupted()) {
                 return;
             }
-            sender.accept(request, scheduledNanos);
+            sender.accept(request.get(), scheduledNanos);
         }
     }
 }

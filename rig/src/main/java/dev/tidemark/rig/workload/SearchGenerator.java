@@ -61,8 +61,12 @@ public final class SearchGenerator {
     }
 
     public SearchQuery createQuery(SplittableRandom random) {
-        Kind kind = kindsByPercentile.get(random.nextInt(100));
-        if (random.nextBoolean()) {
+        return createQuery(SearchMix.STANDARD, random);
+    }
+
+    public SearchQuery createQuery(SearchMix mix, SplittableRandom random) {
+        Kind kind = mix.kind() != null ? mix.kind() : kindsByPercentile.get(random.nextInt(100));
+        if (mix.uniqueOnly() || random.nextBoolean()) {
             return createQuery(kind, false, random);
         }
         int rank = Objects.requireNonNull(poolSamplers.get(kind)).sampleRank(random);

@@ -67,7 +67,7 @@ class BenchmarkTest {
         try (FakeCluster cluster = new FakeCluster(Defect.PLAIN_OPENSEARCH)) {
             JsonNode report = runBench(cluster, "--opensearch");
             assertThat(listFailedChecks(report)).isEmpty();
-            assertThat(report.has("lag")).isFalse();
+            assertThat(report.at("/lag/by_region/far/count").asLong()).isBetween(1L, 11L);
             assertThat(report.at("/checks/hit_query/checked").asLong()).isPositive();
         }
     }

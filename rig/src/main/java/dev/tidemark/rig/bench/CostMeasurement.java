@@ -1,0 +1,173 @@
+package dev.tidemark.rig.bench;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.rig.workload.SearchMix;
+import dev.tidemark.rig.workload.SearchQuery.Kind;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Measures one server of a comparison with three runs of {@code bench}: the load, searches under writes, and writes. */
+final class CostMeasurement {
+    /** A merge or a compaction keeps a process above this. */
+    private static final long IDLE_MICROS_PER_SECOND = 100_000;
+
+    private static final int IDLE_SECONDS = 3;
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+    private static final double COMPARE_RATIO = 0.02;
+
+    private final ComparedServer server;
+    private final CompareOptions options;
+    private final Consumer<String> log;
+    private final ObjectNode result = Json.MAPPER.createObjectNode();
+
+    CostMeasurement(ComparedServer server, Consumer<String> log) {
+        this.server = server;
+        this.options = server.options();
+        this.log = line -> log.accept(server.getName() + ": " + line);
+    }
+
+    /** Writes are measured last, when the code is compiled and the segments have deletions. */
+    ObjectNode measureCosts() throws IOException, InterruptedException {
+        BenchOptions load = server.createBenchOptions();
+        load.loadOnly = true;
+        result.put("shards", load.shardCount).put("violations", 0);
+        result.set("load", runBench(load).path("load"));
+        awaitIdle();
+        measureSearches();
+        awaitIdle();
+        measureWrites();
+        return result;
+    }
+
+    private JsonNode runBench(BenchOptions bench) throws IOException, InterruptedException {
+        Report report = Benchmark.execute(bench, log);
+        report.getViolationNotes().forEach(log);
+        result.put("violations", result.path("violations").asLong() + report.getViolationCount());
+        return report.getJson();
+    }
+
+    private BenchOptions createTrafficOptions(long runNumber) {
+        BenchOptions bench = server.createBenchOptions();
+        bench.skipLoad = true;
+        bench.trafficSeed = options.seed + runNumber;
+        return bench;
+    }
+
+    /** Writes and probes run throughout. A search costs what its phase uses beyond the phases without searches. */
+    private void measureSearches() throws IOException, InterruptedException {
+        BenchOptions bench = createTrafficOptions(0);
+        bench.warmUp = options.warmUp;
+        bench.duration = Duration.ZERO;
+        bench.compareRatio = COMPARE_RATIO;
+        long halfSeconds = options.searchDuration.toSeconds() / 2;
+        for (SearchMix mix : List.of(
+                SearchMix.STANDARD,
+                SearchMix.NONE,
+                SearchMix.UNIQUE,
+                SearchMix.UNIQUE,
+                SearchMix.NONE,
+                SearchMix.STANDARD)) {
+            addPhase(bench, mix, halfSeconds);
+        }
+        for (Kind kind : options.classDuration.isZero() ? new Kind[0] : Kind.values()) {
+            addPhase(bench, SearchMix.createForClass(kind, false), options.classDuration.toSeconds());
+            addPhase(bench, SearchMix.createForClass(kind, true), options.classDuration.toSeconds());
+        }
+        JsonNode phases = runBench(bench).path("phases");
+        JsonNode baseline = phases.path(SearchMix.NONE.name());
+        for (String mix : phases.propertyNames()) {
+            JsonNode phase = phases.path(mix);
+            double searchRate = phase.at("/searches/per_s").asDouble(0);
+            if (searchRate > 0) {
+                Map<String, Double> microsByRole = new TreeMap<>();
+                phase.path("cores")
+                        .forEachEntry((role, cores) -> microsByRole.put(
+                                role,
+                                (cores.asDouble()
+                                                - baseline.path("cores")
+                                                        .path(role)
+                                                        .asDouble(0))
+                                        * 1e6
+                                        / searchRate));
+                putCost(result.withObjectProperty("searches").putObject(mix), microsByRole)
+                        .set("latency", phase.path("searches"));
+            }
+        }
+        result.set("lag", phases.path(SearchMix.STANDARD.name()).path("lag"));
+    }
+
+    private static void addPhase(BenchOptions bench, SearchMix mix, long seconds) {
+
+        bench.searchPhases.add(mix.name() + ":" + seconds + "s");
+        bench.duration = bench.duration.plusSeconds(seconds);
+    }
+
+    /** Counts from idle to idle, so the merges and compactions that the writes leave pending are included. */
+    private void measureWrites() throws IOException, InterruptedException {
+        BenchOptions bench = createTrafficOptions(1);
+        bench.warmUp = Duration.ZERO;
+        bench.duration = options.writeDuration;
+        bench.searchRate = 0;
+        bench.skipProbes = true;
+        bench.compareRatio = 0;
+        Map<Long, Long> startMicros = readCpuMicros();
+        JsonNode writes = runBench(bench).path("writes");
+        awaitIdle();
+        Map<Long, String> rolesByPid = ResourceSampler.listServerProcesses(bench);
+        double writeCount = writes.path("count").asDouble(0);
+        Map<String, Double> microsByRole = new TreeMap<>();
+        readCpuMicros().forEach((pid, micros) -> {
+            String role = rolesByPid.getOrDefault(pid, "");
+            double usedMicros = (double) micros - startMicros.getOrDefault(pid, 0L);
+            microsByRole.merge(role, usedMicros * server.getCopyShare(role) / writeCount, Double::sum);
+        });
+        putCost(result.putObject("writes"), microsByRole).set("latency", writes);
+    }
+
+    private static ObjectNode putCost(ObjectNode entry, Map<String, Double> microsByRole) {
+        microsByRole.remove(ResourceSampler.GENERATOR);
+        entry.put("cpu_us", Report.round(microsByRole.values().stream().reduce(0.0, Double::sum)));
+        microsByRole.forEach(
+                (role, micros) -> entry.withObjectProperty("cpu_us_by_role").put(role, Report.round(micros)));
+        return entry;
+    }
+
+    private Map<Long, Long> readCpuMicros() throws IOException {
+        Map<Long, Long> microsByPid = new HashMap<>();
+        for (Map.Entry<Long, String> process :
+                ResourceSampler.listServerProcesses(server.createBenchOptions()).entrySet()) {
+            microsByPid.put(
+                    process.getKey(),
+                    ResourceSampler.readCpuMicros(process.getKey())
+                            .orElseThrow(() -> new IOException(
+                                    "process " + process.getKey() + " [" + process.getValue() + "] has ended")));
+        }
+        return microsByPid;
+    }
+
+    private void awaitIdle() throws IOException, InterruptedException {
+        Map<Long, Long> lastMicros = readCpuMicros();
+        int idleSeconds = 0;
+        int waitedSeconds = 0;
+        for (; idleSeconds < IDLE_SECONDS; waitedSeconds++) {
+            if (waitedSeconds == IDLE_TIMEOUT.toSeconds()) {
+                throw new IOException(server.getName() + " is not idle " + waitedSeconds + " s after its last request");
+            }
+            Thread.sleep(Duration.ofSeconds(1));
+            Map<Long, Long> previous = lastMicros;
+            lastMicros = readCpuMicros();
+            boolean idle = lastMicros.entrySet().stream()
+                    .allMatch(process ->
+                            process.getValue() - previous.getOrDefault(process.getKey(), 0L) < IDLE_MICROS_PER_SECOND);
+            idleSeconds = idle ? idleSeconds + 1 : 0;
+        }
+        log.accept("idle after " + (waitedSeconds - IDLE_SECONDS) + " s");
+    }
+}
