@@ -41,6 +41,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             SimulateCommand.class,
             BenchCommand.class,
             CompareCommand.class,
+            PlotCommand.class,
             AuditCommand.class,
             CommandLine.HelpCommand.class,
         })

@@ -4,6 +4,8 @@ import dev.tidemark.channel.readpoint.RegionProtocol.CatalogRequest;
 import dev.tidemark.channel.readpoint.RegionProtocol.RegionPosition;
 import dev.tidemark.channel.readpoint.RegionProtocol.RegionStatusRequest;
 import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
+import dev.tidemark.channel.readpoint.TickTimeline.Stage;
+import dev.tidemark.channel.readpoint.TickTimeline.TimelineRequest;
 import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.HomeClient;
@@ -58,6 +60,7 @@ public final class ReadPointService implements RelayObserver {
     private final ExchangeClient exchangeClient;
     private final CatalogCache peerCatalogs;
     private final ServedHistoryGuard servedHistories = new ServedHistoryGuard();
+    private final TickTimeline timeline;
     private History history = History.EMPTY;
     private Tick proposedTick = Tick.ZERO;
     private boolean homeReachable;
@@ -80,6 +83,7 @@ public final class ReadPointService implements RelayObserver {
         readiness = new ReadinessMonitor(context);
         exchangeClient = new ExchangeClient(context);
         peerCatalogs = new CatalogCache(context);
+        timeline = new TickTimeline(loop);
     }
 
     /** Reads {@code disk} and starts the timers. {@code linkStatus} is called on the loop, never before this returns. */
@@ -112,6 +116,7 @@ public final class ReadPointService implements RelayObserver {
     @Override
     public void onSyncedTick(Tick tick) {
         servedHistories.advanceHead(tick.seqNo());
+        timeline.recordTick(Stage.SYNCED, tick);
         register.advanceSyncedTick(tick);
         maybeStartTimers();
         proposeCandidate();
@@ -134,6 +139,11 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void registerHandlers() {
+        context.endpoint()
+                .onRequest(
+                        TimelineRequest.class,
+                        loop,
+                        (_, _) -> CompletableFuture.completedFuture(timeline.getTimeline()));
         context.endpoint().onRequest(RegionStatusRequest.class, loop, (_, _) -> {
             requireRecovered();
             return CompletableFuture.completedFuture(getRegionStatus());
@@ -210,6 +220,7 @@ public final class ReadPointService implements RelayObserver {
                 .filter(candidate -> candidate.seqNo() > proposedTick.seqNo())
                 .ifPresent(candidate -> {
                     proposedTick = candidate;
+                    timeline.recordTick(Stage.OPENED, candidate);
                     runExchange(candidate);
                 });
     }
@@ -219,6 +230,7 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void publishPoint(Tick point) {
+        timeline.recordTick(Stage.PUBLISHED, point);
         // I5: while home is unreachable, the log is the only way back to the point for a replica that restarts.
         long floorSeqNo = homeReachable
                 ? replicas.getReplayFloorSeqNo(context.getTopology().listNodes(region, Role.INDEX))

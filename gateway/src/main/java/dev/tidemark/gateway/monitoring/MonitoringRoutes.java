@@ -1,8 +1,11 @@
 package dev.tidemark.gateway.monitoring;
 
+import dev.tidemark.channel.readpoint.TickTimeline.Timeline;
+import dev.tidemark.channel.readpoint.TickTimeline.TimelineRequest;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
@@ -15,8 +18,11 @@ import dev.tidemark.transport.RoleContext;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -25,6 +31,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class MonitoringRoutes {
     /** Shorter than the default scrape timeout of Prometheus, so that it records the cause. */
     private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration TIMELINE_TIMEOUT = Duration.ofMillis(100);
 
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
@@ -41,6 +49,7 @@ public final class MonitoringRoutes {
         return List.of(
                 Route.of("GET /metrics", Access.READ, Set.of("node"), this::getMetrics),
                 Route.of("GET /_metrics/targets", Access.READ, Set.of(), this::listTargets),
+                Route.of("GET /_metrics/ticks", Access.READ, Set.of(), _ -> listTickEvents()),
                 Route.of("GET /_ui", Access.READ, Set.of(), _ -> CompletableFuture.completedFuture(page)));
     }
 
@@ -64,6 +73,44 @@ public final class MonitoringRoutes {
                         Lane.REQUEST,
                         new ScrapeRequest(),
                         SCRAPE_TIMEOUT);
+    }
+
+    /** Ages count back from this response, so that waiting for one relay does not distort the others' times. */
+    private CompletableFuture<RestResponse> listTickEvents() {
+        record Reply(String relay, Timeline timeline, long nanoTime) {}
+        Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+        CompletableFuture<?>[] calls = context
+                .getTopology()
+                .listVotingRelays(context.node().region())
+                .stream()
+                .map(relay -> context.endpoint()
+                        .call(new Address(relay, Role.RELAY), Lane.REQUEST, new TimelineRequest(), TIMELINE_TIMEOUT)
+                        .thenAccept(timeline -> replies.add(
+                                new Reply(relay, timeline, context.loop().getNanoTime()))))
+                .toArray(CompletableFuture<?>[]::new);
+        // A relay that does not answer is left out.
+        return CompletableFuture.allOf(calls)
+                .handleAsync(
+                        (_, _) -> {
+                            ObjectNode body = Json.MAPPER.createObjectNode();
+                            ArrayNode events = body.putArray("events");
+                            long nanoTime = context.loop().getNanoTime();
+                            for (Reply reply : replies) {
+                                reply.timeline()
+                                        .events()
+                                        .forEach(event -> events.addObject()
+                                                .put("relay", reply.relay())
+                                                .put(
+                                                        "stage",
+                                                        event.stage().name().toLowerCase(Locale.ROOT))
+                                                .put("seq_no", event.seqNo())
+                                                .put(
+                                                        "age_us",
+                                                        event.ageMicros() + (nanoTime - reply.nanoTime()) / 1_000));
+                            }
+                            return RestResponse.ofJson(200, body);
+                        },
+                        workers);
     }
 
     /**

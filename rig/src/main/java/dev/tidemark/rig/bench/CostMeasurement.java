@@ -16,7 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Measures one server of a comparison with three runs of {@code bench}: the load, searches under writes, and writes. */
 final class CostMeasurement {
     /** A merge or a compaction keeps a process above this. */
-    private static final long IDLE_MICROS_PER_SECOND = 100_000;
+    private static final long IDLE_MICROS_PER_SECOND = 400_000;
 
     private static final int IDLE_SECONDS = 3;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
@@ -119,11 +119,11 @@ final class CostMeasurement {
         bench.compareRatio = 0;
         Map<Long, Long> startMicros = readCpuMicros();
         JsonNode writes = runBench(bench).path("writes");
-        awaitIdle();
+        Map<Long, Long> endMicros = awaitIdle();
         Map<Long, String> rolesByPid = ResourceSampler.listServerProcesses(bench);
         double writeCount = writes.path("count").asDouble(0);
         Map<String, Double> microsByRole = new TreeMap<>();
-        readCpuMicros().forEach((pid, micros) -> {
+        endMicros.forEach((pid, micros) -> {
             String role = rolesByPid.getOrDefault(pid, "");
             double usedMicros = (double) micros - startMicros.getOrDefault(pid, 0L);
             microsByRole.merge(role, usedMicros * server.getCopyShare(role) / writeCount, Double::sum);
@@ -152,8 +152,10 @@ final class CostMeasurement {
         return microsByPid;
     }
 
-    private void awaitIdle() throws IOException, InterruptedException {
+    /** Returns the CPU times at the end of the first second of a period in which every process is idle. */
+    private Map<Long, Long> awaitIdle() throws IOException, InterruptedException {
         Map<Long, Long> lastMicros = readCpuMicros();
+        Map<Long, Long> idleMicros = lastMicros;
         int idleSeconds = 0;
         int waitedSeconds = 0;
         for (; idleSeconds < IDLE_SECONDS; waitedSeconds++) {
@@ -167,7 +169,9 @@ final class CostMeasurement {
                     .allMatch(process ->
                             process.getValue() - previous.getOrDefault(process.getKey(), 0L) < IDLE_MICROS_PER_SECOND);
             idleSeconds = idle ? idleSeconds + 1 : 0;
+            idleMicros = idleSeconds == 1 ? lastMicros : idleMicros;
         }
         log.accept("idle after " + (waitedSeconds - IDLE_SECONDS) + " s");
+        return idleMicros;
     }
 }

@@ -3,8 +3,6 @@ package dev.tidemark.rig.bench;
 import dev.tidemark.rig.bench.Checks.Check;
 import dev.tidemark.rig.bench.LagProbe.Observation;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -67,16 +65,7 @@ final class LagAnalysis {
 
     /** Writes scheduled from {@code exemptFromTime} to {@code exemptToTime} need only arrive at some time. */
     private void recordLags(LagProbe.Log log, long exemptFromTime, long exemptToTime) {
-        List<Observation> observations = log.observations();
-        long[] watermarks = new long[observations.size()];
-        long[] firstSeenTimes = new long[observations.size()];
-        int stepCount = 0;
-        for (Observation seen : observations) {
-            if (stepCount == 0 || seen.watermark() > watermarks[stepCount - 1]) {
-                watermarks[stepCount] = seen.watermark();
-                firstSeenTimes[stepCount++] = seen.receivedTime();
-            }
-        }
+        FirstSeenTimes watermarkTimes = log.getWatermarkTimes();
         String lagSeries = Series.LAG + log.region();
         String outageLagSeries = Series.OUTAGE_LAG + log.region();
         long measuredStartTime = recorder.clock().toRunTime(Duration.ZERO);
@@ -86,14 +75,13 @@ final class LagAnalysis {
                 continue;
             }
             long scheduledTime = history.getScheduledTime(index);
-            int found = Arrays.binarySearch(watermarks, 0, stepCount, seqNo);
-            int step = found >= 0 ? found : -found - 1;
-            if (step == stepCount) {
+            long seenTime = watermarkTimes.findTime(seqNo);
+            if (seenTime == FirstSeenTimes.NEVER) {
                 recorder.checks()
                         .verify(Check.MAX_LAG, false, () -> "seq_no " + seqNo + " never reached " + log.region());
                 continue;
             }
-            long lagNanos = firstSeenTimes[step] - scheduledTime;
+            long lagNanos = seenTime - scheduledTime;
             boolean exempt = scheduledTime >= exemptFromTime && scheduledTime < exemptToTime;
             recorder.measurements().recordNanos(exempt ? outageLagSeries : lagSeries, scheduledTime, lagNanos, 1);
             if (!exempt && scheduledTime >= measuredStartTime) {

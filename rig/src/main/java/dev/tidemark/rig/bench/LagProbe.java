@@ -1,5 +1,6 @@
 package dev.tidemark.rig.bench;
 
+import dev.tidemark.channel.readpoint.TickTimeline.Stage;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.workload.ListingIndex;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 
@@ -19,8 +22,25 @@ final class LagProbe {
     /** One response; the times are run times. */
     record Observation(long sentTime, long receivedTime, long watermark, long lagMillis) {}
 
+    /** A tick passed {@code stage} on one of the region's relays no later than the run time {@code time}. */
+    record TickEvent(Stage stage, long seqNo, long time) {}
+
     /** A region's observations in order of receipt, with times that are off by at most {@code clockErrorNanos}. */
-    record Log(String region, long clockErrorNanos, List<Observation> observations) {
+    record Log(String region, long clockErrorNanos, List<Observation> observations, List<TickEvent> tickEvents) {
+        FirstSeenTimes getWatermarkTimes() {
+            NavigableMap<Long, Long> times = new TreeMap<>();
+            observations.forEach(seen -> times.merge(seen.watermark(), seen.receivedTime(), Math::min));
+            return FirstSeenTimes.create(times);
+        }
+
+        FirstSeenTimes getStageTimes(Stage stage) {
+            NavigableMap<Long, Long> times = new TreeMap<>();
+            tickEvents.stream()
+                    .filter(event -> event.stage() == stage)
+                    .forEach(event -> times.put(event.seqNo(), event.time()));
+            return FirstSeenTimes.create(times);
+        }
+
         /** Moves the log to another clock, which adds {@code errorNanos} of uncertainty. */
         Log shiftTimes(LongUnaryOperator shiftFunction, long errorNanos) {
             List<Observation> shifted = observations.stream()
@@ -30,7 +50,11 @@ final class LagProbe {
                             seen.watermark(),
                             seen.lagMillis()))
                     .toList();
-            return new Log(region, clockErrorNanos + errorNanos, shifted);
+            List<TickEvent> shiftedEvents = tickEvents.stream()
+                    .map(event -> new TickEvent(
+                            event.stage(), event.seqNo(), event.time() + shiftFunction.applyAsLong(event.time())))
+                    .toList();
+            return new Log(region, clockErrorNanos + errorNanos, shifted, shiftedEvents);
         }
     }
 
@@ -39,10 +63,12 @@ final class LagProbe {
     private final List<Observation> observations = new ArrayList<>();
     private final AtomicLong maxWatermark = new AtomicLong();
     private final PendingRequests pendingRequests = new PendingRequests();
+    private final TickSampler tickSampler;
     private final Thread thread;
 
     /** {@code target} must have one I/O thread, so that responses are logged in order of receipt. */
-    LagProbe(RegionMonitor monitor, RestTarget target, ListingIndex index, Recorder recorder) {
+    LagProbe(RegionMonitor monitor, RestTarget target, ListingIndex index, Recorder recorder, TickSampler tickSampler) {
+        this.tickSampler = tickSampler;
         this.monitor = monitor;
         this.recorder = recorder;
         RestRequest request =
@@ -60,10 +86,12 @@ final class LagProbe {
 
     void start() {
         thread.start();
+        tickSampler.start();
     }
 
     void cancel() {
         thread.interrupt();
+        tickSampler.cancel();
     }
 
     private void logRead(RegionMonitor.Read read) {
@@ -86,6 +114,6 @@ final class LagProbe {
         cancel();
         thread.join();
         pendingRequests.awaitAll();
-        return new Log(monitor.getRegion(), 0, observations);
+        return new Log(monitor.getRegion(), 0, observations, tickSampler.finish());
     }
 }

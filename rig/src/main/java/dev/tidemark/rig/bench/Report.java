@@ -56,6 +56,15 @@ final class Report {
         Histogram writes = measurements.sumSeries(Series.WRITE, measured);
         Histogram searches = measurements.sumPrefix(Series.SEARCH, measured);
         addLagRows("/lag", "lag ", measurements, measured);
+        for (String region : targets.getRegions()) {
+            for (String stage : LagStages.NAMES) {
+                addRow(
+                        "/lag_stages/" + region + "/" + stage,
+                        "stage " + region + " " + stage,
+                        measurements.sumSeries(Series.LAG_STAGE + region + "/" + stage, measured),
+                        measured);
+            }
+        }
         addRow("/writes", "write acknowledgement", writes, measured);
         addRow("/searches/all", "search", searches, measured);
         for (String half : List.of("repeated", "unique")) {
@@ -133,7 +142,7 @@ final class Report {
                                 .sumSeries(Series.CPU + roles, window)
                                 .getTotalCount())
                         .sum();
-                json.withObject(pointer + "/cores").put(roles, (double) (micros / total.getSecondCount()) / 1e6);
+                json.withObject(pointer + "/cores").put(roles, micros / 1e6 / total.getSecondCount());
             }
             addNote("cores in phase %s: %s", mix, json.at(pointer + "/cores"));
         });

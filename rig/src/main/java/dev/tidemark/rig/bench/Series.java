@@ -14,6 +14,9 @@ final class Series {
     /** Followed by the region. */
     static final String LAG = "lag/";
 
+    /** A sample of the writes, followed by {@code region/stage}. */
+    static final String LAG_STAGE = "lag-stage/";
+
     /** Lag of the writes that an outage delayed, followed by the region. */
     static final String OUTAGE_LAG = "outage-lag/";
 

@@ -55,6 +55,11 @@ final class TimeSeriesFile {
                     "cores_" + roles,
                     measurements.sumSeries(Series.CPU + roles, window).getTotalCount() / 1e6);
         }
+        for (String stage : measurements.getSuffixes(Series.LAG_STAGE)) {
+            row.put(
+                    "stage_" + stage.replace('/', '_') + "_max_ms",
+                    Report.toMillis(measurements.sumSeries(Series.LAG_STAGE + stage, window), 100));
+        }
     }
 
     private static void addPercentiles(Map<String, Object> row, String name, Histogram histogram) {

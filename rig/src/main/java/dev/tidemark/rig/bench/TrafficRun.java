@@ -93,7 +93,12 @@ final class TrafficRun {
             return;
         }
         if (assignment.probedRegions().contains(region)) {
-            probes.add(new LagProbe(monitor, probeTarget, context.getIndex(), recorder));
+            probes.add(new LagProbe(
+                    monitor,
+                    probeTarget,
+                    context.getIndex(),
+                    recorder,
+                    new TickSampler(context.openRegion(region), recorder.clock())));
         }
         // A writer on another machine cannot reach a region during its outage.
         boolean reachable = options.processCount == 1
@@ -165,18 +170,25 @@ final class TrafficRun {
                 .toArray(LagProbe.Log[]::new);
         List<LagProbe.Log> logs = context.group().exchange(sharedLogs, LagProbe.Log[].class).stream()
                 .flatMap(Arrays::stream)
+                .map(log -> log.shiftTimes(time -> -clock.getDriftNanos(time, lastSample), errorNanos))
                 .toList();
         AtomicLong catchUpNanos = new AtomicLong(-1);
-        if (writeLoad != null) {
-            LagAnalysis analysis = new LagAnalysis(writeLoad.getHistory(), recorder, options.maxLag);
-            ParallelTasks.runAll(
-                    logs.size(),
-                    logs.size(),
-                    index -> analysis.analyzeRegion(
-                                    logs.get(index)
-                                            .shiftTimes(time -> -clock.getDriftNanos(time, lastSample), errorNanos),
-                                    getOutage())
-                            .ifPresent(catchUpNanos::set));
+        WriteLoad writes = writeLoad;
+        if (writes != null && !logs.isEmpty()) {
+            LagAnalysis analysis = new LagAnalysis(writes.getHistory(), recorder, options.maxLag);
+            LagProbe.Log homeLog = logs.stream()
+                    .filter(log -> log.region().equals(context.targets().home()))
+                    .findFirst()
+                    .orElseThrow();
+            ParallelTasks.runAll(logs.size(), logs.size(), index -> {
+                analysis.analyzeRegion(logs.get(index), getOutage()).ifPresent(catchUpNanos::set);
+                LagStages.recordStages(
+                        writes.getHistory(),
+                        writes.getWritesPerSecond(),
+                        homeLog,
+                        logs.get(index),
+                        recorder.measurements());
+            });
         }
         return new Outcome(errorNanos, catchUpNanos.get());
     }

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Every write of a run with its outcome, in 32 bytes each, linked per listing from newest to oldest. From it follows
+ * Every write of a run with its outcome, in 36 bytes each, linked per listing from newest to oldest. From it follows
  * the exact state of any listing at any watermark. One thread adds writes; any thread completes and reads them.
  */
 final class WriteHistory {
@@ -35,7 +35,8 @@ final class WriteHistory {
     private final int[] previousIndexes;
     private final long[] scheduledTimes;
     private final int[] versions;
-    /** Publishes {@link #versions}. */
+    private final int[] latencyMicros;
+    /** Publishes {@link #versions} and {@link #latencyMicros}. */
     private final AtomicLongArray outcomes;
     /** Per slot, the index of the newest write plus 1. Publishes the arrays that {@link #addWrite} fills. */
     private final AtomicIntegerArray newestIndexes;
@@ -60,6 +61,7 @@ final class WriteHistory {
         previousIndexes = new int[kinds.length];
         scheduledTimes = new long[kinds.length];
         versions = new int[kinds.length];
+        latencyMicros = new int[kinds.length];
         outcomes = new AtomicLongArray(kinds.length);
         slotCount = initialState.getSlotCount();
         newestIndexes = new AtomicIntegerArray(slotCount + kinds.length / 6);
@@ -83,6 +85,7 @@ final class WriteHistory {
         int index = toIndex(write);
         if (result.isSaved()) {
             versions[index] = Math.toIntExact(result.version());
+            latencyMicros[index] = Math.clamp((receivedTime - scheduledTimes[index]) / 1_000, 0, Integer.MAX_VALUE);
             maxLatencyNanos.accumulateAndGet(receivedTime - scheduledTimes[index], Math::max);
             maxSeqNo.accumulateAndGet(result.seqNo(), Math::max);
             long millisecond = Math.ceilDiv(receivedTime, 1_000_000);
@@ -215,6 +218,10 @@ final class WriteHistory {
 
     long getScheduledTime(int index) {
         return scheduledTimes[index];
+    }
+
+    long getAcknowledgedTime(int index) {
+        return scheduledTimes[index] + latencyMicros[index] * 1_000L;
     }
 
     Write.Kind getKind(int index) {

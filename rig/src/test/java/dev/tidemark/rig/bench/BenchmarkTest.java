@@ -9,6 +9,7 @@ import dev.tidemark.rig.bench.FakeCluster.Defect;
 import dev.tidemark.rig.workload.ParallelTasks;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,10 +17,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.xml.sax.InputSource;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
@@ -45,6 +49,13 @@ class BenchmarkTest {
                     .first()
                     .asString()
                     .contains("lag_far_max_ms");
+            String svg = TimeSeriesPlot.drawPlot(directory.resolve("series.csv"), "a < b", Map.of(0, "kill"));
+            assertThat(DocumentBuilderFactory.newInstance()
+                            .newDocumentBuilder()
+                            .parse(new InputSource(new StringReader(svg)))
+                            .getDocumentElement()
+                            .getTextContent())
+                    .contains("a < b", "far", "p99", "kill");
 
             assertThatThrownBy(() -> runBench(cluster, "")).hasMessageContaining("--replace-index");
             assertThatThrownBy(() -> runBench(cluster, "--skip-load")).hasMessageContaining("--state");
@@ -69,6 +80,21 @@ class BenchmarkTest {
             assertThat(listFailedChecks(report)).isEmpty();
             assertThat(report.at("/lag/by_region/far/count").asLong()).isBetween(1L, 11L);
             assertThat(report.at("/checks/hit_query/checked").asLong()).isPositive();
+        }
+    }
+
+    @Test
+    void sendsOnlyTheSearchesOfEachPhase() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(Defect.NONE)) {
+            JsonNode report =
+                    runBench(cluster, "--duration 4s --search-phases none:2s,word_by_date/unique:2s --skip-probes");
+            assertThat(report.path("phases").path("none").has("searches")).isFalse();
+            assertThat(report.at("/phases/word_by_date~1unique/searches/count").asLong())
+                    .isPositive();
+            assertThat(report.at("/searches/all/count"))
+                    .isEqualTo(report.at("/searches/unique/count"))
+                    .isEqualTo(report.at("/searches/by_class/word_by_date/count"));
+            assertThat(report.has("lag")).isFalse();
         }
     }
 
@@ -123,6 +149,7 @@ class BenchmarkTest {
         String urlFlags = "--url home=" + cluster.getUrl() + " --url far=" + cluster.getUrl() + " ";
         new CommandLine(options)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setOverwrittenOptionsAllowed(true)
                 .registerConverter(Duration.class, Units::parseDuration)
                 .parseArgs((urlFlags + COMMON_FLAGS + flags).strip().split(" ", -1));
         StringWriter output = new StringWriter();

@@ -3,7 +3,9 @@ package dev.tidemark.rig.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.tidemark.channel.readpoint.TickTimeline.Stage;
 import dev.tidemark.rig.bench.LagProbe.Observation;
+import dev.tidemark.rig.bench.LagProbe.TickEvent;
 import dev.tidemark.rig.bench.Measurements.Window;
 import dev.tidemark.rig.bench.ProcessGroup.ClockSample;
 import dev.tidemark.rig.client.WriteResult;
@@ -65,6 +67,30 @@ class LagAnalysisTest {
     }
 
     @Test
+    void dividesLagIntoStagesThatAddUp() {
+        addWrite(Write.Kind.EDIT, 10, 1_000, 1_020);
+        LagProbe.Log home = new LagProbe.Log(
+                "home", 0, List.of(), List.of(createEvent(Stage.SYNCED, 9, 990), createEvent(Stage.SYNCED, 12, 1_070)));
+        // The relays skipped tick 12, and learnt of the read point after the probe had.
+        List<TickEvent> events = List.of(
+                createEvent(Stage.SYNCED, 12, 1_170),
+                createEvent(Stage.OPENED, 15, 1_200),
+                createEvent(Stage.PUBLISHED, 15, 1_300));
+        LagStages.recordStages(
+                history,
+                1,
+                home,
+                new LagProbe.Log("eu", 0, List.of(createObservation(1_210, 15)), events),
+                recorder.measurements());
+        assertThat(LagStages.NAMES.stream()
+                        .map(stage -> Math.round(recorder.measurements()
+                                        .sumSeries(Series.LAG_STAGE + "eu/" + stage, new Window(1, 2))
+                                        .getMean()
+                                / 1e4)))
+                .containsExactly(2L, 5L, 10L, 3L, 1L, 0L);
+    }
+
+    @Test
     void interpolatesClockDrift() {
         assertThat(clock.getDriftNanos(500, new ClockSample(1_000, 107, 0))).isEqualTo(50);
     }
@@ -75,12 +101,16 @@ class LagAnalysisTest {
         history.completeWrite(write, new WriteResult(200, seqNo, seqNo, ""), acknowledgedMillis * MILLISECOND);
     }
 
+    private static TickEvent createEvent(Stage stage, long seqNo, long millis) {
+        return new TickEvent(stage, seqNo, millis * MILLISECOND);
+    }
+
     private static Observation createObservation(long millis, long watermark) {
         return new Observation(millis * MILLISECOND, millis * MILLISECOND, watermark, RegionMonitor.UNKNOWN);
     }
 
     private OptionalLong analyzeRegion(LagAnalysis.Outage outage, Observation... observations) {
         return new LagAnalysis(history, recorder, Duration.ofSeconds(3))
-                .analyzeRegion(new LagProbe.Log("eu", 0, List.of(observations)), outage);
+                .analyzeRegion(new LagProbe.Log("eu", 0, List.of(observations), List.of()), outage);
     }
 }
