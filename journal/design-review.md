@@ -101,16 +101,17 @@ waiting search occupies its thread and notices its timeout only afterwards.
   disk or as a start point, so an excused follower always meets a gap. `Backfill` passes the chunk as `this`, which is
   safe only because it refuses a mark below its own position.
 
+**Fixed later.**
+- An `OutOfMemoryError` for a direct buffer in `Connection.drainQueue` lost a frame with the connection open. It now closes
+  the connection, as does any failed write. `ConnectionTest`.
+- A `deflate` body that names a preset dictionary was treated as no body. It now gets 400. `HttpServerTest`.
+- A relay kept a voting set that a restored home had lost. The re-seed now renews each set's version, which also covers an
+  empty home. `ReseedPlannerTest` and `RelayReplacementTest` cover the two halves; no test runs both on real processes.
+- A lagging relay could follow a restored home; see `backup.md`.
+
 **Left.**
-- An `OutOfMemoryError` for a direct buffer in `Connection.drainQueue` is only logged by Netty. The frame is lost with
-  the connection open, and its bytes stay counted against the queue.
 - A read's permit ends before its response is serialized and sent, and a read at both limits takes up to twice its share.
-- A `deflate` body that names a preset dictionary decompresses to nothing, and is treated as no body.
 - Two backups at once through one gateway share a lease, so the first fails.
-- A restore does not renew the voting sets. A region that replaced a relay after the backup needs the manual steps in
-  `docs/backup.md`. No simulation or audit covers a restore.
-- `ParentSelector.conflictsWithAllPeers` needs a live peer, and every live peer must conflict. A relay that is behind the
-  end of a backup still follows a restored home if its peers are down, or if one of them is as far behind or empty. The
-  index nodes can then discard the region's newer state before anyone has confirmed a re-seed. Not reproduced.
+- No simulation of the whole cluster, and no audit, covers a restore.
 - Any node's certificate is trusted for every message and for the source that a frame names, also after its removal.
 - Not read: the relay replacement inside `MaxRegister`, `RegionReconciler`, the certificate authority, and Netty's epoll code.

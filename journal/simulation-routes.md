@@ -7,6 +7,7 @@ answer. Each fix was applied to the commit on which the seed fails, and the seed
 | --- | --- | --- | --- |
 | All 19 with a broken pair | A backfill never ended, so a rebuild or the region's read point stood still. | The node that ran it could not reach the WAN relay. Another relay answered with the WAN relay's name, and the client then skipped that unresponsive relay again. The node was live to the other two relays, so the other replicas left the backfill to it. | Another relay passes the request on. `RelayTreeTest` |
 | 94484 | With one relay paused, the other two confirmed no point, for good. | Both had been wiped, and had merged each other's empty incarnation numbers. One then learnt the other's old number from the third relay, and so fenced all its replies. Only a merge with the paused relay would have told the fenced one. | Each relay asks its peers for its own number once a second. `ReadPointSimulationTest` |
+| 13 others | The read point stood still after a catch-up. | A replica that had moved away counted as the second copy; see `simulation.md`. | |
 | 35955, 55206 | Fresh reads stopped after the region had been current. | The checker. A commit that had been corrupted earlier was found during the lasting fault, on the only live replica of its shard. That is a second fault. | The checker waits for the region again; see `test-changes.md`. |
 
 A first idea for the broken pair was a route of the transport (`Address.via`). A relay still names a paused WAN relay for

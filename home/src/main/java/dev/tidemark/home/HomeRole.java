@@ -12,6 +12,7 @@ import dev.tidemark.home.leader.LeaderService;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.RocksLibrary;
 import dev.tidemark.home.store.StoreScrubber;
 import dev.tidemark.home.verify.HomeVerifyService;
 import dev.tidemark.transport.RoleContext;
@@ -91,6 +92,7 @@ public final class HomeRole implements AutoCloseable {
             throw new IllegalArgumentException("setting [" + CoreSettings.MAX_DOCUMENT_BYTES.key()
                     + "]: expected at most " + MAX_DOCUMENT_BYTES_LIMIT + " bytes, got " + maxDocumentBytes);
         }
+        RocksLibrary.loadLibrary(directory.resolve("native"));
         HomeRole role = new HomeRole(context, directory);
         role.log.complete(RaftReplicatedLog.start(context, directory.resolve(RAFT_DIRECTORY), role.stateMachine));
         return role;

@@ -10,7 +10,9 @@ import dev.tidemark.core.runtime.StateFile;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class TopologyGossip {
     private static final Logger LOG = LoggerFactory.getLogger(TopologyGossip.class);
     private static final int FORMAT_VERSION = 1;
+    private static final int NEIGHBOUR_DISTANCE = 3;
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -109,11 +112,22 @@ public final class TopologyGossip {
         }
     }
 
+    /** Returns the log nodes, the region's voting relays, and this node's neighbours, so that connections grow linearly. */
     private List<NodeSpec> listPeers() {
-        return context.getTopology().nodes().stream()
+        Topology topology = context.getTopology();
+        String region = context.node().region();
+        List<String> regionNodes = topology.nodes().stream()
+                .filter(node -> node.region().equals(region))
+                .map(NodeSpec::name)
+                .toList();
+        Set<String> peers = new HashSet<>(topology.listVotingRelays(region));
+        int ownIndex = regionNodes.indexOf(context.node().name());
+        for (int offset = -NEIGHBOUR_DISTANCE; offset <= NEIGHBOUR_DISTANCE; offset++) {
+            peers.add(regionNodes.get(Math.floorMod(ownIndex + offset, regionNodes.size())));
+        }
+        return topology.nodes().stream()
                 .filter(node -> !node.name().equals(context.node().name())
-                        && (node.hasRole(Role.LOG)
-                                || node.region().equals(context.node().region())))
+                        && (node.hasRole(Role.LOG) || peers.contains(node.name())))
                 .toList();
     }
 

@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedDisk;
@@ -119,6 +120,22 @@ class RelayReplacementTest {
         restartRelay("relay-2", currentDisk, FORCED);
         assertThat(countReads(Duration.ofSeconds(3))).isPositive();
         assertThat(violations).isEmpty();
+    }
+
+    @Test
+    void returnsToAnEarlierVotingSetThatAReseedRenews() {
+        startRegion(4);
+        VotingSet backupSet = region.getVotingSet();
+        region.replaceRelay("relay-1", "relay-4");
+        region.simulation.runFor(Duration.ofSeconds(2));
+        region.commitVotingSet(version -> new VotingSet(version, backupSet.voters(), null));
+        region.simulation.runFor(Duration.ofSeconds(2));
+        region.network.getProcess("relay-4").kill();
+        region.network.getProcess("relay-2").kill();
+        region.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(violations).isEmpty();
+        assertThat(highestRead.number()).isGreaterThan(region.getCommittedTick().number() - 5);
     }
 
     private void startRegion(long seed) {

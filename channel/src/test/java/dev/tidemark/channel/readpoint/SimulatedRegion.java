@@ -121,7 +121,7 @@ final class SimulatedRegion {
         commitVotingSet(version -> getVotingSet().replaceRelay(oldRelay, newRelay, version));
     }
 
-    private void commitVotingSet(LongFunction<VotingSet> factory) {
+    void commitVotingSet(LongFunction<VotingSet> factory) {
         commitNanoTimes.add(simulation.getNanoTime());
         long seqNo = getCommittedTick().seqNo() - 1;
         Topology topology =

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipException;
 
 /** Accumulates a request body within the size limit and the memory budget. Not thread-safe. */
 final class BodyBuffer {
@@ -70,12 +72,17 @@ final class BodyBuffer {
     BodyBuffer decompress(String encoding) {
         BodyBuffer output = new BodyBuffer(reservation, maxBytes, -1);
         InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
-        try (InputStream input = encoding.equals("deflate")
-                ? new InflaterInputStream(compressed)
-                : new GZIPInputStream(compressed, INFLATE_STEP_BYTES)) {
+        try (Inflater inflater = new Inflater();
+                InputStream input = encoding.equals("deflate")
+                        ? new InflaterInputStream(compressed, inflater)
+                        : new GZIPInputStream(compressed, INFLATE_STEP_BYTES)) {
             byte[] step = new byte[INFLATE_STEP_BYTES];
             for (int count = input.read(step); count >= 0; count = input.read(step)) {
                 output.appendBytes(Unpooled.wrappedBuffer(step, 0, count));
+            }
+            // The stream reports this case as the end of the data.
+            if (inflater.needsDictionary()) {
+                throw new ZipException("a preset dictionary is not supported");
             }
             return output;
         } catch (IOException e) {

@@ -27,6 +27,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -292,6 +294,23 @@ class HttpServerTest {
         assertThat(connection.readResponse().status()).isEqualTo(413);
         connection.sendText(formatHead("POST /_echo", 2, JSON, "Content-Encoding: gzip") + "{}");
         assertThat(connection.readResponse().status()).isEqualTo(400);
+    }
+
+    @Test
+    void refusesDeflateWithAPresetDictionary() throws Exception {
+        startServer(Map.of());
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try (Deflater deflater = new Deflater();
+                DeflaterOutputStream output = new DeflaterOutputStream(body, deflater)) {
+            deflater.setDictionary(new byte[] {'{', '}'});
+            output.write(new byte[] {'{', '}'});
+        }
+        connection.sendText(formatHead("POST /_echo", body.size(), JSON, "Content-Encoding: deflate"));
+        connection.sendBytes(body.toByteArray());
+
+        Response response = connection.readResponse();
+        assertThat(response.status()).isEqualTo(400);
+        assertThat(response.body()).asString().contains("preset dictionary");
     }
 
     @Test

@@ -4,8 +4,12 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.home.catalog.CatalogEditor;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -35,8 +39,20 @@ record ReseedPlanner(List<RegionStatus> statuses, long epochId) {
         Catalog current = editor.catalog();
         History history =
                 new History(current.history().appendEpoch(epochId, seqNo).epochs(), seqNo);
-        Catalog reseeded = new Catalog(seqNo, history, current.topology(), current.indexes(), current.settings());
+        Catalog reseeded = new Catalog(
+                seqNo, history, renewVotingSets(current.topology(), seqNo), current.indexes(), current.settings());
         return new CatalogEditor(reseeded, seqNo, editor.replicaCountsByRegion()).replaceGenerations(highestGeneration);
+    }
+
+    /** A relay keeps the voting set with the highest version, which may be one that home has lost. */
+    private static Topology renewVotingSets(Topology topology, long version) {
+        Map<String, VotingSet> votingSets = new TreeMap<>();
+        for (String region : topology.listRegions()) {
+            VotingSet current = topology.getVotingSet(region);
+            // The voters keep their join versions, so one that the region's set shares goes on answering.
+            votingSets.put(region, new VotingSet(version, current.voters(), current.joiningRelay()));
+        }
+        return new Topology(topology.homeRegion(), topology.nodes(), topology.nodeStates(), votingSets);
     }
 
     /** Covers all indexes, because one id can denote different indexes in two histories. */

@@ -4,6 +4,7 @@ import dev.tidemark.transport.Lane;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
@@ -131,27 +132,41 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
     /** Writes all frames that have accumulated since the last drain with one flush. */
     private void drainQueue(Channel target) {
-        for (QueuedFrame first = pollFrame(target); first != null; first = pollFrame(target)) {
-            long backlog = Math.min(unsentBytes.get(), WRITE_BATCH_BYTES);
-            ByteBuf buffer = target.alloc()
-                    .ioBuffer((int) Math.max(backlog, first.frame().estimateSize()));
-            long batchSize = 0;
-            for (QueuedFrame queued = first; queued != null; ) {
+        try {
+            while (target.isWritable() && !queue.isEmpty()) {
+                writeBatch(target);
+            }
+            target.flush();
+        } catch (OutOfMemoryError e) {
+            // Direct memory is exhausted. A frame may be lost only with its connection, whose closing fails the calls.
+            target.pipeline().fireExceptionCaught(e);
+        }
+    }
+
+    /** Allocates before it takes a frame from the queue, so that after a failure the frame is still known to be unsent. */
+    private void writeBatch(Channel target) {
+        QueuedFrame first = queue.peek();
+        long backlog = Math.min(unsentBytes.get(), WRITE_BATCH_BYTES);
+        ByteBuf buffer = target.alloc().ioBuffer((int)
+                Math.max(backlog, first == null ? 0 : first.frame().estimateSize()));
+        long batchSize = 0;
+        try {
+            for (QueuedFrame queued = queue.poll(); queued != null; ) {
                 batchSize += queued.frame().estimateSize();
                 if (queued.observer().tryStartWrite(this)) {
                     queued.frame().writeTo(buffer);
                 }
                 queued = batchSize < WRITE_BATCH_BYTES ? queue.poll() : null;
             }
-            long releasedBytes = batchSize;
-            sentBytes.increment(buffer.readableBytes());
-            target.write(buffer).addListener(_ -> unsentBytes.addAndGet(-releasedBytes));
+        } catch (OutOfMemoryError e) {
+            buffer.release();
+            throw e;
         }
-        target.flush();
-    }
-
-    private @Nullable QueuedFrame pollFrame(Channel target) {
-        return target.isWritable() ? queue.poll() : null;
+        long releasedBytes = batchSize;
+        sentBytes.increment(buffer.readableBytes());
+        target.write(buffer)
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+                .addListener(_ -> unsentBytes.addAndGet(-releasedBytes));
     }
 
     @Override

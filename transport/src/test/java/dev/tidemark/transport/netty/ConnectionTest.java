@@ -1,0 +1,60 @@
+package dev.tidemark.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.transport.Lane;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.AbstractByteBufAllocator;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ConnectionTest {
+    private final List<String> events = new ArrayList<>();
+
+    @Test
+    void closesAndDiscardsItsFramesWhenDirectMemoryIsExhausted() {
+        Connection.Listener listener = new Connection.Listener() {
+            @Override
+            public void onFrame(Connection connection, Frame frame) {}
+
+            @Override
+            public void onClosed(Connection connection) {
+                events.add("closed");
+            }
+        };
+        Connection connection = new Connection(
+                "peer",
+                Lane.CONTROL,
+                new Connection.Limits(1024, 1024),
+                listener,
+                new SimpleMeterRegistry().counter("sent"));
+        EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
+        channel.config().setAllocator(new ExhaustedAllocator());
+        connection.attachChannel(channel);
+
+        connection.enqueueFrame(Frame.PING, _ -> events.add("discarded"));
+        channel.runPendingTasks();
+
+        assertThat(events).containsExactly("discarded", "closed");
+    }
+
+    private static final class ExhaustedAllocator extends AbstractByteBufAllocator {
+        @Override
+        protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
+            return newDirectBuffer(initialCapacity, maxCapacity);
+        }
+
+        @Override
+        protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+            throw new OutOfMemoryError("Cannot reserve " + initialCapacity + " bytes of direct buffer memory");
+        }
+
+        @Override
+        public boolean isDirectBufferPooled() {
+            return false;
+        }
+    }
+}
