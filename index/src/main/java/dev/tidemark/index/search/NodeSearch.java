@@ -10,8 +10,10 @@ import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.ShardSearchResponse.Hit;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
+import dev.tidemark.index.search.query.Conjunction;
 import dev.tidemark.index.search.query.QueryParser;
 import dev.tidemark.index.search.sort.HitOrder;
+import dev.tidemark.index.search.sort.HitSelector;
 import dev.tidemark.index.search.sort.SortParser;
 import dev.tidemark.index.search.sort.TopHitsCollector;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
@@ -19,7 +21,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -45,7 +46,7 @@ final class NodeSearch {
     private final FetchBudget fetchBudget;
     private final Schema schema;
     private final SearchDefinition search;
-    private final List<Segment> segments = new ArrayList<>();
+    private final List<Segment> segments;
 
     /** The ratio of the index's documents that are in these shards. */
     private final double share;
@@ -57,6 +58,7 @@ final class NodeSearch {
     NodeSearch(
             ShardSearchRequest request,
             List<ShardView> views,
+            List<Segment> segments,
             SearchLimits limits,
             SearchDeadline deadline,
             FetchBudget fetchBudget) {
@@ -67,11 +69,7 @@ final class NodeSearch {
         schema = Schema.of(views.getFirst().getLayout());
         search = SearchDefinition.parseSearch(Json.MAPPER.readTree(request.body()), schema, limits);
         share = (double) views.size() / views.getFirst().getLayout().shardCount();
-        for (ShardView view : views) {
-            for (LeafReaderContext leaf : view.getSearcher().getLeafContexts()) {
-                segments.add(new Segment(view, leaf));
-            }
-        }
+        this.segments = segments;
     }
 
     ShardSearchResponse executeSearch() {
@@ -98,19 +96,6 @@ final class NodeSearch {
     private ShardSearchResponse executeQueries(Query query, Query hitQuery, HitOrder order) {
         AggregationCollector aggregations =
                 new AggregationCollector(search.aggregations(), limits.maxCollectedBuckets(), fetchBudget::addBuckets);
-        if (!search.aggregations().isEmpty()) {
-            // A pass of its own needs no scores, and leaves the pass for the hits free to prune.
-            Weights weights = new Weights(query, ScoreMode.COMPLETE_NO_SCORES);
-            for (Segment segment : segments) {
-                readShard(segment.view().getShard(), () -> {
-                    segment.collectMatches(
-                            weights.getWeight(segment),
-                            aggregations.createLeafCollector(segment.leaf().reader(), deadline::throwIfExpired),
-                            deadline);
-                    return segment;
-                });
-            }
-        }
         boolean counted = !search.aggregations().isEmpty() && search.postFilter() == null;
         int capacity = search.size() == 0 ? 0 : search.from() + search.size();
         TopHitsCollector hits = new TopHitsCollector(
@@ -118,13 +103,49 @@ final class NodeSearch {
                 capacity,
                 counted ? SearchDefinition.NO_HIT_COUNT : computeHitCountLimit(),
                 search.trackScores());
-        collectHits(hitQuery, hits);
+        boolean collected = tryCollectConjunction(hitQuery, hits, counted ? aggregations : null);
+        if (!search.aggregations().isEmpty() && !(collected && counted)) {
+            collectAggregations(query, aggregations);
+        }
+        if (!collected) {
+            collectHits(hitQuery, hits);
+        }
         return new ShardSearchResponse(
                 counted ? aggregations.getHitCount() : hits.getHitCount(),
                 counted || !hits.isCountComplete(),
                 hits.getMaxScore(),
                 renderHits(hits.listCandidates(), order),
                 aggregations.exportPartials(share == 1, request.exhaustive()));
+    }
+
+    private boolean tryCollectConjunction(
+            Query query, TopHitsCollector hits, @Nullable AggregationCollector aggregations) {
+        Conjunction conjunction = Conjunction.fromQuery(query);
+        HitSelector selector = conjunction == null
+                ? null
+                : hits.createSelector(conjunction.getScoredTerms().isEmpty());
+        if (conjunction == null || selector == null) {
+            return false;
+        }
+        String sortField = schema.getSortKeys().isEmpty()
+                ? ""
+                : schema.getSortKeys().getFirst().field().getName();
+        return new ConjunctionSearch(segments, conjunction, hits, selector, aggregations, deadline)
+                .tryCollectMatches(sortField);
+    }
+
+    /** A pass of its own needs no scores, and leaves the pass for the hits free to prune. */
+    private void collectAggregations(Query query, AggregationCollector aggregations) {
+        Weights weights = new Weights(query, ScoreMode.COMPLETE_NO_SCORES);
+        for (Segment segment : segments) {
+            readShard(segment.view().getShard(), () -> {
+                segment.collectMatches(
+                        weights.getWeight(segment),
+                        aggregations.createLeafCollector(segment.data(), deadline::throwIfExpired),
+                        deadline);
+                return segment;
+            });
+        }
     }
 
     private long computeHitCountLimit() {
@@ -153,10 +174,7 @@ final class NodeSearch {
             Segment segment = segments.get(i);
             if (segment.leaf().reader().numDocs() > 0) {
                 ranking.add(new RankedSegment(
-                        i,
-                        readShard(
-                                segment.view().getShard(),
-                                () -> hits.readBestValue(segment.leaf().reader()))));
+                        i, readShard(segment.view().getShard(), () -> hits.readBestValue(segment.data()))));
             }
         }
         ranking.sort((left, right) -> hits.compareBestValues(left.bestValue(), right.bestValue()));
@@ -181,7 +199,7 @@ final class NodeSearch {
             hits.addHitCount(knownCount);
             return;
         }
-        LeafCollector collector = hits.createLeafCollector(segment.leaf().reader(), segmentIndex, competitive);
+        LeafCollector collector = hits.createLeafCollector(segment.data(), segmentIndex, competitive);
         segment.collectMatches(weight, collector, deadline, () -> {
             Query filter = hits.getHitCount() - lastNarrowingHitCount < HITS_PER_NARROWING
                     ? null

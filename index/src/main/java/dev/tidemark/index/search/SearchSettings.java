@@ -23,5 +23,8 @@ public final class SearchSettings {
     /** Bytes of documents that one read returns. */
     public static final Setting<Long> MAX_FETCH_BYTES = Setting.ofBytes("search.max_fetch_bytes", "50mb");
 
+    /** The share of the heap for copies of the postings and doc values that searches use often. */
+    public static final Setting<Double> CACHE_RATIO = Setting.ofRatio("search.cache_ratio", 0.35);
+
     private SearchSettings() {}
 }

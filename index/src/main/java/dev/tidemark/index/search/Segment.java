@@ -1,7 +1,14 @@
 package dev.tidemark.index.search;
 
+import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.ShardView;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.SegmentCache;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BulkScorer;
 import org.apache.lucene.search.CollectionTerminatedException;
@@ -12,11 +19,25 @@ import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One segment of one of the shards that a search reads. */
-record Segment(ShardView view, LeafReaderContext leaf) {
+record Segment(ShardView view, LeafReaderContext leaf, CachedSegment data) {
     /** The most documents that are scanned between two checks of the deadline. */
     private static final int MAX_WINDOW_SIZE = 1 << 18;
 
     private static final int FIRST_WINDOW_SIZE = 1 << 14;
+
+    /** Returns the segments of {@code views}, shard by shard. A failure to build a heap copy goes to {@code onFailure}. */
+    static List<Segment> listSegments(
+            List<ShardView> views, SegmentCache cache, BiConsumer<ShardId, Throwable> onFailure) {
+        List<Segment> segments = new ArrayList<>(32 * views.size());
+        for (ShardView view : views) {
+            ShardId shard = view.getShard();
+            Consumer<Throwable> onShardFailure = failure -> onFailure.accept(shard, failure);
+            for (LeafReaderContext leaf : view.getSearcher().getLeafContexts()) {
+                segments.add(new Segment(view, leaf, cache.openSegment(leaf.reader(), onShardFailure)));
+            }
+        }
+        return segments;
+    }
 
     /** Passes the live matches of {@code weight} to {@code collector}, until that terminates. */
     void collectMatches(Weight weight, LeafCollector collector, SearchDeadline deadline) throws IOException {

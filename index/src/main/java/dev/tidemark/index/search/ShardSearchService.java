@@ -9,6 +9,7 @@ import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.ShardViews;
 import dev.tidemark.index.search.ShardGetRequest.FoundDocuments;
+import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -40,6 +43,9 @@ public final class ShardSearchService implements AutoCloseable {
     private final SearchLimits limits;
     private final Semaphore largeFetchPermits;
     private final ThreadPoolExecutor pool;
+    private final ExecutorService cacheBuilder = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("search-cache").daemon().factory());
+    private final SegmentCache cache;
     private final Set<ActiveSearch> activeSearches = ConcurrentHashMap.newKeySet();
     private final Timer executionTimer;
     private final Counter rejectionCounter;
@@ -61,6 +67,12 @@ public final class ShardSearchService implements AutoCloseable {
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(context.settings().get(SearchSettings.QUEUE_SIZE)),
                 Thread.ofPlatform().name("search-", 0).daemon().factory());
+        cache = new SegmentCache(
+                (long) (Runtime.getRuntime().maxMemory() * context.settings().get(SearchSettings.CACHE_RATIO)),
+                cacheBuilder,
+                context.loop()::getNanoTime);
+        Gauge.builder("tidemark.search.cache.bytes", cache, SegmentCache::getUsedBytes)
+                .register(context.metrics());
         executionTimer = context.metrics().timer("tidemark.search.execution");
         rejectionCounter = context.metrics().counter("tidemark.search.rejected");
         Gauge.builder("tidemark.search.queue.size", pool.getQueue(), Collection::size)
@@ -82,8 +94,7 @@ public final class ShardSearchService implements AutoCloseable {
         SearchDeadline deadline = new SearchDeadline(context.loop(), defaults.timeout());
         Json.BINARY_MAPPER.readValue(Json.BINARY_MAPPER.writeValueAsBytes(request), ShardSearchRequest.class);
         try (FetchBudget budget = new FetchBudget(defaults, largeFetchPermits)) {
-            Json.BINARY_MAPPER.writeValueAsBytes(
-                    new NodeSearch(request, List.of(view), defaults, deadline, budget).executeSearch());
+            Json.BINARY_MAPPER.writeValueAsBytes(executeSearch(request, List.of(view), defaults, deadline, budget));
         }
     }
 
@@ -94,9 +105,24 @@ public final class ShardSearchService implements AutoCloseable {
         return submitRead(
                         request.watermark(),
                         request.shards(),
-                        (views, budget) ->
-                                new NodeSearch(request, views, limits, search.deadline(), budget).executeSearch())
+                        (views, budget) -> executeSearch(request, views, limits, search.deadline(), budget))
                 .whenComplete((_, _) -> activeSearches.remove(search));
+    }
+
+    private ShardSearchResponse executeSearch(
+            ShardSearchRequest request,
+            List<ShardView> views,
+            SearchLimits searchLimits,
+            SearchDeadline deadline,
+            FetchBudget budget) {
+        List<Segment> segments = Segment.listSegments(views, cache, this::handleBuildFailure);
+        return new NodeSearch(request, views, segments, searchLimits, deadline, budget).executeSearch();
+    }
+
+    /** Searches go on reading that field from the files. If those are corrupt, the verification fails the replica. */
+    private void handleBuildFailure(ShardId shard, Throwable failure) {
+        LOG.warn("Cannot copy a field of shard [{}] to the search cache", shard, failure);
+        shardViews.verifyReplica(shard);
     }
 
     private void handleCancellation(Address sender, SearchCancellation cancellation) {
@@ -188,6 +214,10 @@ public final class ShardSearchService implements AutoCloseable {
         try {
             if (!pool.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
                 activeSearches.forEach(search -> search.deadline().cancel());
+            } else {
+                // Each build releases its segment, and no search is left to submit another.
+                cacheBuilder.shutdown();
+                cacheBuilder.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

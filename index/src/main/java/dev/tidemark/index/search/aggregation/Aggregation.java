@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.List;
-import org.apache.lucene.index.LeafReader;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A parsed aggregation. Index nodes collect and export partial results; a gateway reduces them. Immutable. */
@@ -16,12 +16,18 @@ public abstract sealed class Aggregation permits MetricAggregation, BucketAggreg
     /** Adds documents of one segment to accumulators. Doc ids must not decrease between calls. */
     interface SegmentCollector {
         void collectDocument(int docId, Accumulator accumulator) throws IOException;
+
+        default void collectDocuments(int[] docIds, int count, Accumulator accumulator) throws IOException {
+            for (int i = 0; i < count; i++) {
+                collectDocument(docIds[i], accumulator);
+            }
+        }
     }
 
     /** Returns the prefix of the result's name under {@code typed_keys}. */
     abstract String getTypeName();
 
-    abstract SegmentCollector openSegment(LeafReader segment, BucketBudget budget) throws IOException;
+    abstract SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException;
 
     /**
      * Converts what this node has collected.

@@ -1,10 +1,10 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.search.SearchSettings;
+import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
 import org.jspecify.annotations.Nullable;
@@ -25,26 +25,45 @@ public final class AggregationCollector {
     }
 
     /** One document can fill many buckets, so {@code deadlineCheck} runs at short intervals. */
-    public LeafCollector createLeafCollector(LeafReader segment, Runnable deadlineCheck) {
-        return new LeafCollector() {
-            // Opened at the first match, which most small segments do not have.
+    public SegmentCollector createLeafCollector(CachedSegment segment, Runnable deadlineCheck) {
+        return new SegmentCollector(segment, deadlineCheck);
+    }
 
-            private SubAggregations.@Nullable BucketCollector collector;
+    /** Takes the matches of one segment, in ascending order. */
+    public final class SegmentCollector implements LeafCollector {
+        private final CachedSegment segment;
+        private final Runnable deadlineCheck;
+        private SubAggregations.@Nullable BucketCollector collector;
 
-            @Override
-            public void setScorer(Scorable scorer) {}
+        private SegmentCollector(CachedSegment segment, Runnable deadlineCheck) {
+            this.segment = segment;
+            this.deadlineCheck = deadlineCheck;
+        }
 
-            @Override
-            public void collect(int docId) throws IOException {
-                if (collector == null) {
-                    collector = aggregations.openSegment(segment, budget);
-                }
-                collector.collectDocument(docId, root);
-                if (root.docCount % DEADLINE_CHECK_INTERVAL == 0) {
-                    deadlineCheck.run();
-                }
+        @Override
+        public void setScorer(Scorable scorer) {}
+
+        @Override
+        public void collect(int docId) throws IOException {
+            getCollector().collectDocument(docId, root);
+            if (root.docCount % DEADLINE_CHECK_INTERVAL == 0) {
+                deadlineCheck.run();
             }
-        };
+        }
+
+        /** {@code count} is at most a few hundred. */
+        public void collectDocuments(int[] docIds, int count) throws IOException {
+            getCollector().collectDocuments(docIds, count, root);
+            deadlineCheck.run();
+        }
+
+        /** Opens the collector at the first match, which most small segments do not have. */
+        private SubAggregations.BucketCollector getCollector() throws IOException {
+            if (collector == null) {
+                collector = aggregations.openSegment(segment, budget);
+            }
+            return collector;
+        }
     }
 
     public long getHitCount() {

@@ -3,11 +3,11 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import org.apache.lucene.index.LeafReader;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -67,7 +67,7 @@ final class HistogramAggregation extends BucketAggregation {
     }
 
     @Override
-    SegmentCollector openSegment(LeafReader segment, BucketBudget budget) throws IOException {
+    SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException {
         SubAggregations.BucketCollector collector = children.openSegment(segment, budget);
         NumericValues.Reader reader = input.openReader(segment);
         return (docId, accumulator) -> {

@@ -2,11 +2,11 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.index.search.aggregation.PartialAggregate.Statistics;
+import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.index.LeafReader;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A {@code stats}, {@code min}, {@code max}, {@code avg} or {@code sum} aggregation. */
@@ -28,7 +28,7 @@ final class MetricAggregation extends Aggregation {
     }
 
     @Override
-    SegmentCollector openSegment(LeafReader segment, BucketBudget budget) throws IOException {
+    SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException {
         NumericValues.Reader reader = input.openReader(segment);
         return (docId, accumulator) -> {
             int valueCount = reader.readValues(docId);

@@ -3,11 +3,11 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.DateFormat;
 import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +52,8 @@ record NumericValues(
         }
     }
 
-    Reader openReader(LeafReader segment) throws IOException {
-        return new Reader(DocValues.getSortedNumeric(segment, fieldName));
+    Reader openReader(CachedSegment segment) throws IOException {
+        return new Reader(DocValues.getSortedNumeric(segment.getReader(), fieldName));
     }
 
     /** Returns the encoded form of a value in the request. */

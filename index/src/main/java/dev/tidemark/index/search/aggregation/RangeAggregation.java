@@ -1,12 +1,12 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.index.LeafReader;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -48,7 +48,7 @@ final class RangeAggregation extends BucketAggregation {
     }
 
     @Override
-    SegmentCollector openSegment(LeafReader segment, BucketBudget budget) throws IOException {
+    SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException {
         SubAggregations.BucketCollector collector = children.openSegment(segment, budget);
         NumericValues.Reader reader = input.openReader(segment);
         return (docId, accumulator) -> {

@@ -51,6 +51,8 @@ final class TermDictionary {
         if (term == null) {
             term = docValues.lookupOrd(ordinal).utf8ToString();
             if (cacheable && term.length() <= MAX_CACHED_TERM_LENGTH) {
+                // With one instance for all segments, a bucket is found without comparing characters.
+                term = term.intern();
                 cachedTerms[(int) ordinal] = term;
             }
         }

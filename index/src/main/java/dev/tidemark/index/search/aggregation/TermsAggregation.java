@@ -3,6 +3,8 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.HeapColumn;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
@@ -117,7 +118,7 @@ final class TermsAggregation extends BucketAggregation {
     }
 
     @Override
-    SegmentCollector openSegment(LeafReader segment, BucketBudget budget) throws IOException {
+    SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException {
         SubAggregations.BucketCollector collector = children.openSegment(segment, budget);
         if (numericInput != null) {
             NumericValues.Reader reader = numericInput.openReader(segment);
@@ -130,8 +131,12 @@ final class TermsAggregation extends BucketAggregation {
                 }
             };
         }
-        SortedSetDocValues ordinals = DocValues.getSortedSet(segment, fieldName);
-        TermDictionary dictionary = new TermDictionary(segment, fieldName, ordinals);
+        SortedSetDocValues ordinals = DocValues.getSortedSet(segment.getReader(), fieldName);
+        TermDictionary dictionary = new TermDictionary(segment.getReader(), fieldName, ordinals);
+        HeapColumn column = segment.findColumn(fieldName);
+        if (column != null) {
+            return new ColumnCollector(column, dictionary, collector, budget);
+        }
         return (docId, accumulator) -> {
             if (ordinals.advanceExact(docId)) {
                 for (int remaining = ordinals.docValueCount(); remaining > 0; remaining--) {
@@ -142,6 +147,49 @@ final class TermsAggregation extends BucketAggregation {
                 collector.collectDocument(docId, getOrCreateBucket(accumulator, missingTerm, budget));
             }
         };
+    }
+
+    /** Collects a keyword field from the heap copy of its ordinals. */
+    private final class ColumnCollector implements SegmentCollector {
+        private final HeapColumn column;
+        private final TermDictionary dictionary;
+        private final SubAggregations.BucketCollector collector;
+        private final BucketBudget budget;
+
+        ColumnCollector(
+                HeapColumn column,
+                TermDictionary dictionary,
+                SubAggregations.BucketCollector collector,
+                BucketBudget budget) {
+            this.column = column;
+            this.dictionary = dictionary;
+            this.collector = collector;
+            this.budget = budget;
+        }
+
+        @Override
+        public void collectDocument(int docId, Accumulator accumulator) throws IOException {
+            collectOrdinal(docId, column.readValue(docId, -1), accumulator);
+        }
+
+        @Override
+        public void collectDocuments(int[] docIds, int count, Accumulator accumulator) throws IOException {
+            int[] ordinals = new int[count];
+            // A loop of its own lets the cache misses overlap.
+            for (int i = 0; i < count; i++) {
+                ordinals[i] = (int) column.readValue(docIds[i], -1);
+            }
+            for (int i = 0; i < count; i++) {
+                collectOrdinal(docIds[i], ordinals[i], accumulator);
+            }
+        }
+
+        private void collectOrdinal(int docId, long ordinal, Accumulator accumulator) throws IOException {
+            String term = ordinal < 0 ? missingTerm : dictionary.getTerm(ordinal);
+            if (term != null) {
+                collector.collectDocument(docId, getOrCreateBucket(accumulator, term, budget));
+            }
+        }
     }
 
     @Override

@@ -17,7 +17,6 @@ import java.time.ZoneOffset;
 import java.util.List;
 import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.document.LatLonPoint;
-import org.apache.lucene.document.LongField;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.SortedSetDocValuesField;
@@ -211,7 +210,7 @@ final class FieldQueries {
             return minimum > 1 || maximum < 0 ? NO_MATCH : new TermQuery(field.createBooleanTerm(maximum));
         }
         return field.hasDocValues()
-                ? LongField.newRangeQuery(name, minimum, maximum)
+                ? new NumericRangeQuery(new Conjunction.Range(name, minimum, maximum))
                 : LongPoint.newRangeQuery(name, minimum, maximum);
     }
 

@@ -3,7 +3,6 @@ package dev.tidemark.index.search.sort;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -37,11 +36,6 @@ public final class HitOrder {
                 && all.subList(0, indexColumns.size()).equals(indexColumns);
         columns = all.toArray(SortColumn[]::new);
         this.searchAfter = searchAfter;
-    }
-
-    /** Returns whether the doc ids of {@code segment} follow the index sort. Those of an in-memory segment do not. */
-    public static boolean isSorted(LeafReader segment) {
-        return segment.getMetaData().sort() != null;
     }
 
     boolean needsScores() {

@@ -4,13 +4,14 @@ import dev.tidemark.core.mapping.GeoPoint;
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.HeapColumn;
 import java.io.IOException;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.search.Scorable;
@@ -27,7 +28,7 @@ public sealed interface SortColumn
         permits SortColumn.Score, SortColumn.SeqNo, SortColumn.Numeric, SortColumn.Distance, TermColumn {
     boolean descending();
 
-    Reader openReader(LeafReader segment, Scorable scorer) throws IOException;
+    Reader openReader(CachedSegment segment, Scorable scorer) throws IOException;
 
     /** Converts an element of {@code search_after}, or throws {@link IllegalArgumentException}. */
     Object parseValue(JsonNode json);
@@ -54,6 +55,14 @@ public sealed interface SortColumn
         @Override
         default int compareValue(int docId, Object value) throws IOException {
             return Long.compare(readLong(docId), (Long) value);
+        }
+    }
+
+    /** A reader of a heap copy. */
+    record ColumnReader(HeapColumn column, long missingValue) implements LongReader {
+        @Override
+        public long readLong(int docId) {
+            return column.readValue(docId, missingValue);
         }
     }
 
@@ -84,7 +93,7 @@ public sealed interface SortColumn
         }
 
         @Override
-        public LongReader openReader(LeafReader segment, Scorable scorer) {
+        public LongReader openReader(CachedSegment segment, Scorable scorer) {
             return _ -> NumericUtils.floatToSortableInt(scorer.score());
         }
 
@@ -102,8 +111,9 @@ public sealed interface SortColumn
     /** The position of the document's last write. It is unique, and the same on every replica. */
     record SeqNo(boolean descending) implements SortColumn {
         @Override
-        public LongReader openReader(LeafReader segment, Scorable scorer) {
-            return new StoredDocuments(segment)::readSeqNo;
+        public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
+            HeapColumn column = segment.findColumn(StoredDocuments.SEQ_NO_FIELD);
+            return column == null ? new StoredDocuments(segment.getReader())::readSeqNo : new ColumnReader(column, 0);
         }
 
         @Override
@@ -120,8 +130,12 @@ public sealed interface SortColumn
     /** A number, date or boolean field. */
     record Numeric(NumericMapping field, boolean descending, Mode mode, long missingValue) implements SortColumn {
         @Override
-        public LongReader openReader(LeafReader segment, Scorable scorer) throws IOException {
-            SortedNumericDocValues values = DocValues.getSortedNumeric(segment, field.getName());
+        public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
+            HeapColumn column = segment.findColumn(field.getName());
+            if (column != null) {
+                return new ColumnReader(column, missingValue);
+            }
+            SortedNumericDocValues values = DocValues.getSortedNumeric(segment.getReader(), field.getName());
             NumericDocValues singleValues = DocValues.unwrapSingleton(values);
             if (singleValues != null) {
                 return docId -> singleValues.advanceExact(docId) ? singleValues.longValue() : missingValue;
@@ -171,8 +185,8 @@ public sealed interface SortColumn
     record Distance(String fieldName, List<GeoPoint> origins, double metersPerUnit, boolean descending, Mode mode)
             implements SortColumn {
         @Override
-        public LongReader openReader(LeafReader segment, Scorable scorer) throws IOException {
-            SortedNumericDocValues points = DocValues.getSortedNumeric(segment, fieldName);
+        public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
+            SortedNumericDocValues points = DocValues.getSortedNumeric(segment.getReader(), fieldName);
             return docId -> NumericType.DOUBLE.encodeDouble(
                     points.advanceExact(docId) ? computeDistance(points) : Double.POSITIVE_INFINITY);
         }

@@ -1,9 +1,9 @@
 package dev.tidemark.index.search.sort;
 
 import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.SortedSetSelector;
@@ -34,13 +34,13 @@ record TermColumn(String fieldName, boolean descending, boolean selectMaximum, B
     }
 
     @Override
-    public Reader openReader(LeafReader segment, Scorable scorer) throws IOException {
+    public Reader openReader(CachedSegment segment, Scorable scorer) throws IOException {
         if (fieldName.equals(StoredDocuments.ID_FIELD)) {
-            return new IdReader(new StoredDocuments(segment));
+            return new IdReader(new StoredDocuments(segment.getReader()));
         }
         return new OrdinalReader(
                 SortedSetSelector.wrap(
-                        DocValues.getSortedSet(segment, fieldName),
+                        DocValues.getSortedSet(segment.getReader(), fieldName),
                         selectMaximum ? SortedSetSelector.Type.MAX : SortedSetSelector.Type.MIN),
                 missingValue);
     }

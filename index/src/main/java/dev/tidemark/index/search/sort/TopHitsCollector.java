@@ -2,13 +2,13 @@ package dev.tidemark.index.search.sort;
 
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.apache.lucene.document.LongField;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.DocIdStream;
 import org.apache.lucene.search.LeafCollector;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * what the earlier ones found. Nothing is pruned until the count is over its limit. Not thread-safe.
  */
 public final class TopHitsCollector {
-    private static final Scorable NO_SCORER = new Scorable() {
+    static final Scorable NO_SCORER = new Scorable() {
         @Override
         public float score() {
             return Float.NaN;
@@ -64,7 +64,7 @@ public final class TopHitsCollector {
         if (!needsScores) {
             return ScoreMode.COMPLETE_NO_SCORES;
         }
-        return order.isScoreFirst() && hitCountLimit < Long.MAX_VALUE ? ScoreMode.TOP_SCORES : ScoreMode.COMPLETE;
+        return order.isScoreFirst() && hasCountLimit() ? ScoreMode.TOP_SCORES : ScoreMode.COMPLETE;
     }
 
     public long getHitCount() {
@@ -74,6 +74,18 @@ public final class TopHitsCollector {
     /** Returns whether the count is over its limit, which makes it a lower bound. */
     public boolean isCountComplete() {
         return hitCount > hitCountLimit;
+    }
+
+    public boolean hasCountLimit() {
+        return hitCountLimit < Long.MAX_VALUE;
+    }
+
+    /** Returns a selector of this collector's candidates, or null if every match needs more than its first sort value. */
+    public @Nullable HitSelector createSelector(boolean constantScore) {
+        boolean supported = order.searchAfter == null
+                && (order.isScoreFirst() || !needsScores)
+                && !(order.columns[0] instanceof TermColumn);
+        return supported ? new HitSelector(this, order, capacity, constantScore) : null;
     }
 
     /** Adds hits that were counted without being collected. */
@@ -92,8 +104,12 @@ public final class TopHitsCollector {
     }
 
     /** Returns the first column's best value in {@code segment} if the index sort reveals it, else null. */
-    public @Nullable Object readBestValue(LeafReader segment) throws IOException {
-        return order.indexOrder && HitOrder.isSorted(segment) && !trackScores && capacity > 0 && segment.maxDoc() > 0
+    public @Nullable Object readBestValue(CachedSegment segment) throws IOException {
+        return order.indexOrder
+                        && segment.isSorted()
+                        && !trackScores
+                        && capacity > 0
+                        && segment.getReader().maxDoc() > 0
                 ? order.columns[0].openReader(segment, NO_SCORER).readValue(0)
                 : null;
     }
@@ -133,12 +149,13 @@ public final class TopHitsCollector {
     }
 
     /** Returns the collector of one segment; it only counts unless the segment is {@code competitive}. */
-    public LeafCollector createLeafCollector(LeafReader segment, int segmentIndex, boolean competitive) {
+    public SegmentCollector createLeafCollector(CachedSegment segment, int segmentIndex, boolean competitive) {
         return new SegmentCollector(segment, segmentIndex, !competitive);
     }
 
-    private final class SegmentCollector extends Scorable implements LeafCollector {
-        private final LeafReader segment;
+    /** Takes the matches of one segment, in ascending order. */
+    public final class SegmentCollector extends Scorable implements LeafCollector {
+        private final CachedSegment segment;
         private final int segmentIndex;
         private final boolean sorted;
 
@@ -151,11 +168,11 @@ public final class TopHitsCollector {
         private float minCompetitiveScore;
         private boolean countOnly;
 
-        SegmentCollector(LeafReader segment, int segmentIndex, boolean countOnly) {
+        SegmentCollector(CachedSegment segment, int segmentIndex, boolean countOnly) {
             this.segment = segment;
             this.segmentIndex = segmentIndex;
             this.countOnly = countOnly;
-            sorted = HitOrder.isSorted(segment);
+            sorted = segment.isSorted();
         }
 
         /** Returns the current document's score, computed once. */
@@ -187,19 +204,24 @@ public final class TopHitsCollector {
                 return;
             }
             hitCount++;
-            if (needsScores) {
-                score = scorer.score();
-                maxScore = trackScores ? Math.max(maxScore, score) : maxScore;
-            }
+            offerDocument(docId, needsScores ? scorer.score() : Float.NaN);
+        }
+
+        /** Does not count the document. Returns false if it loses to the worst of the best hits. */
+        boolean offerDocument(int docId, float documentScore) throws IOException {
+            score = documentScore;
+            maxScore = trackScores ? Math.max(maxScore, score) : maxScore;
             if (bottom != null && compareDocument(docId, bottom.values(), 0) >= 0) {
                 // In index order, the later documents of this segment are worse still.
                 countOnly = order.indexOrder && sorted && !trackScores;
                 raiseMinCompetitiveScore(true);
-            } else if (order.searchAfter == null
-                    || compareDocument(docId, order.searchAfter, order.columns.length) > 0) {
+                return false;
+            }
+            if (order.searchAfter == null || compareDocument(docId, order.searchAfter, order.columns.length) > 0) {
                 addCandidate(docId);
                 raiseMinCompetitiveScore(false);
             }
+            return true;
         }
 
         private void countHits(int count) {

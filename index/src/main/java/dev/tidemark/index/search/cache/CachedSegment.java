@@ -1,0 +1,76 @@
+package dev.tidemark.index.search.cache;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.jspecify.annotations.Nullable;
+
+/** One segment at one tick. It reads a field from its heap copy if there is one, and else from the reader. */
+public final class CachedSegment {
+    private final LeafReader reader;
+    private final SegmentCache.@Nullable SegmentEntries entries;
+    private final Consumer<Throwable> onFailure;
+
+    /** Removes documents from a batch. Doc ids ascend within and across calls. */
+    public interface BatchFilter {
+        /** Keeps some of the first {@code count} {@code docIds}, and returns how many. */
+        int retainDocuments(int[] docIds, int count) throws IOException;
+    }
+
+    CachedSegment(LeafReader reader, SegmentCache.@Nullable SegmentEntries entries, Consumer<Throwable> onFailure) {
+        this.reader = reader;
+        this.entries = entries;
+        this.onFailure = onFailure;
+    }
+
+    public LeafReader getReader() {
+        return reader;
+    }
+
+    /** Returns whether the doc ids follow the index sort. Those of an in-memory segment do not. */
+    public boolean isSorted() {
+        return reader.getMetaData().sort() != null;
+    }
+
+    /** Returns the copy of a numeric field's values, or of a keyword field's ordinals. */
+    public @Nullable HeapColumn findColumn(String fieldName) throws IOException {
+        return entries == null ? null : (HeapColumn) entries.findCopy(this, fieldName, true);
+    }
+
+    /** Returns null if the segment lacks the term. */
+    public @Nullable TermCursor findTerm(TermKey key) throws IOException {
+        return entries != null && entries.findCopy(this, key.getTerm().field(), false) instanceof HeapPostings postings
+                ? postings.findTerm(key)
+                : LuceneTermCursor.findTerm(reader, key.getTerm());
+    }
+
+    /** Returns the filter for documents with a value from {@code lowest} to {@code highest}, inclusive. */
+    public BatchFilter openRangeFilter(String fieldName, long lowest, long highest) throws IOException {
+        HeapColumn column = findColumn(fieldName);
+        if (column != null) {
+            return (docIds, count) -> column.retainRange(docIds, count, lowest, highest);
+        }
+        SortedNumericDocValues values = DocValues.getSortedNumeric(reader, fieldName);
+        return (docIds, count) -> {
+            int retainedCount = 0;
+            for (int i = 0; i < count; i++) {
+                boolean matches = false;
+                for (int remaining = values.advanceExact(docIds[i]) ? values.docValueCount() : 0;
+                        remaining > 0;
+                        remaining--) {
+                    long value = values.nextValue();
+                    matches |= value >= lowest && value <= highest;
+                }
+                docIds[retainedCount] = docIds[i];
+                retainedCount += matches ? 1 : 0;
+            }
+            return retainedCount;
+        };
+    }
+
+    void reportFailure(Throwable failure) {
+        onFailure.accept(failure);
+    }
+}

@@ -1,0 +1,179 @@
+package dev.tidemark.index.search.sort;
+
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.LongHeap;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Narrows batches of matches down by their first sort value alone, so that a {@link TopHitsCollector} reads the other
+ * columns only of the best hits and of their ties. A key is that value, encoded so that higher is better. Not
+ * thread-safe.
+ */
+public final class HitSelector {
+    private static final int MAX_PENDING_COUNT = 1 << 15;
+
+    private final TopHitsCollector hits;
+    private final HitOrder order;
+    private final int capacity;
+    private final boolean constantScore;
+    private final LongHeap bestKeys;
+    private final List<SegmentSelector> pendingSegments = new ArrayList<>();
+    private long[] pendingKeys = new long[256];
+    private int[] pendingDocIds = new int[256];
+    private long[] batchKeys = new long[0];
+    private int pendingCount;
+
+    /** At least {@code capacity} matches have this key or a higher one, so a lower key cannot be among the best. */
+    private long threshold = Long.MIN_VALUE;
+
+    /** {@code constantScore} promises that all matches have the same score. */
+    HitSelector(TopHitsCollector hits, HitOrder order, int capacity, boolean constantScore) {
+        this.hits = hits;
+        this.order = order;
+        this.capacity = capacity;
+        this.constantScore = constantScore;
+        bestKeys = new LongHeap(Math.max(1, capacity));
+    }
+
+    public boolean needsScores() {
+        return capacity > 0 && order.isScoreFirst();
+    }
+
+    /** Returns whether the best matches of a sorted segment are its first. */
+    public boolean followsIndexSort() {
+        return order.indexOrder || (order.relevanceOrder && constantScore);
+    }
+
+    /** The selector of the previous segment must not be used after this call. */
+    public SegmentSelector openSegment(CachedSegment segment, int segmentIndex) {
+        return new SegmentSelector(segment, segmentIndex);
+    }
+
+    /** Returns whether {@link #flushCandidates} should be called before the next batch, to bound the memory. */
+    public boolean isFull() {
+        return pendingCount >= MAX_PENDING_COUNT;
+    }
+
+    /** Passes the remaining candidates to the collector. {@code reader} runs each segment's part. */
+    public void flushCandidates(SegmentReads reader) {
+        for (SegmentSelector segment : pendingSegments) {
+            reader.readSegment(segment.segmentIndex, segment::offerCandidates);
+        }
+        pendingSegments.clear();
+        pendingCount = 0;
+    }
+
+    /** Attributes the failure of a read to the shard of a segment. */
+    public interface SegmentReads {
+        void readSegment(int segmentIndex, IORunnable read);
+    }
+
+    /** Takes the matches of one segment, in ascending order. */
+    public final class SegmentSelector {
+        private final CachedSegment segment;
+        private final int segmentIndex;
+        private final boolean bestFirst;
+        private final boolean tiesBreakByDocId;
+        private SortColumn.@Nullable LongReader values;
+        private boolean competitive = capacity > 0;
+        private int addedCount;
+
+        /** The matches whose key equalled the threshold, since this segment last changed that. */
+        private int tieCount;
+
+        private int pendingStart;
+        private int pendingEnd;
+
+        private SegmentSelector(CachedSegment segment, int segmentIndex) {
+            this.segment = segment;
+            this.segmentIndex = segmentIndex;
+            boolean sorted = segment.isSorted();
+            bestFirst = sorted && followsIndexSort();
+            tiesBreakByDocId = sorted && order.relevanceOrder;
+        }
+
+        /** Returns false once no later match of the segment can be among the best hits. */
+        public boolean isCompetitive() {
+            return competitive;
+        }
+
+        /** {@code scores} is read only if {@link #needsScores} is true. */
+        public void addMatches(int[] docIds, int count, double[] scores) throws IOException {
+            if (bestFirst) {
+                for (int i = 0; i < count && competitive; i++) {
+                    long key = readKey(docIds[i], scores[i]);
+                    competitive = key >= threshold && addedCount < capacity;
+                    if (competitive) {
+                        addCandidate(docIds[i], key);
+                    }
+                }
+                return;
+            }
+            batchKeys = ArrayUtil.growNoCopy(batchKeys, count);
+            long[] keys = batchKeys;
+            // A loop of its own lets the cache misses overlap.
+            for (int i = 0; i < count; i++) {
+                keys[i] = readKey(docIds[i], scores[i]);
+            }
+            for (int i = 0; i < count; i++) {
+                if (keys[i] > threshold || (keys[i] == threshold && !(tiesBreakByDocId && tieCount++ >= capacity))) {
+                    addCandidate(docIds[i], keys[i]);
+                }
+            }
+        }
+
+        private long readKey(int docId, double score) throws IOException {
+            if (order.isScoreFirst()) {
+                return NumericUtils.floatToSortableInt((float) score);
+            }
+            if (values == null) {
+                values = (SortColumn.LongReader) order.columns[0].openReader(segment, TopHitsCollector.NO_SCORER);
+            }
+            long value = values.readLong(docId);
+            return order.columns[0].descending() ? value : ~value;
+        }
+
+        private void addCandidate(int docId, long key) {
+            if (pendingStart == pendingEnd) {
+                pendingStart = pendingCount;
+                pendingSegments.add(this);
+            }
+            if (pendingCount == pendingKeys.length) {
+                pendingKeys = Arrays.copyOf(pendingKeys, 2 * pendingCount);
+                pendingDocIds = Arrays.copyOf(pendingDocIds, 2 * pendingCount);
+            }
+            pendingKeys[pendingCount] = key;
+            pendingDocIds[pendingCount] = docId;
+            pendingEnd = ++pendingCount;
+            addedCount++;
+            bestKeys.insertWithOverflow(key);
+            if (bestKeys.size() == capacity && bestKeys.top() > threshold) {
+                threshold = bestKeys.top();
+                tieCount = 0;
+            }
+        }
+
+        private void offerCandidates() throws IOException {
+            TopHitsCollector.SegmentCollector collector = null;
+            long minimumKey = threshold;
+            for (int i = pendingStart; i < pendingEnd; i++) {
+                long key = pendingKeys[i];
+                if (key >= minimumKey) {
+                    collector = collector == null ? hits.createLeafCollector(segment, segmentIndex, true) : collector;
+                    float score = order.isScoreFirst() ? NumericUtils.sortableIntToFloat((int) key) : Float.NaN;
+                    if (!collector.offerDocument(pendingDocIds[i], score) && tiesBreakByDocId) {
+                        minimumKey = key + 1;
+                    }
+                }
+            }
+            pendingEnd = pendingStart;
+        }
+    }
+}
