@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -95,37 +96,41 @@ final class CandidateSelector {
 
     private Vote collectVote(ShardId shard, List<String> placedNodes, Tick tick) {
         Map<String, ReplicaStatus> replicas = liveReplicas.getOrDefault(shard, Map.of());
-        List<ReplicaStatus> counted = replicas.values().stream()
-                .filter(replica -> replica.state() != State.FAILED)
-                .filter(replica -> replica.state() == State.FOLLOWING || holdsPointOrNewer(replica))
-                .toList();
-        if (counted.isEmpty()) {
+        List<ReplicaStatus> holders = new ArrayList<>();
+        boolean counted = false;
+        for (Map.Entry<String, ReplicaStatus> entry : replicas.entrySet()) {
+            ReplicaStatus replica = entry.getValue();
+            if (replica.state() != State.FOLLOWING && !isServingDuringBackfill(replica)) {
+                continue;
+            }
+            counted = true;
+            // A replica that is behind, or that has only just joined at a later tick, does not hold the point back.
+            List<Tick> ticks = replica.heldTicks();
+            if (ticks.contains(tick)) {
+                holders.add(replica);
+            } else if (!ticks.isEmpty()
+                    && ticks.getFirst().seqNo() < tick.seqNo()
+                    && table.isKeepingUp(entry.getKey(), replica)) {
+                return Vote.BLOCKS;
+            }
+        }
+        if (!counted) {
             return Vote.ABSTAINS;
         }
-        List<ReplicaStatus> holders = counted.stream()
-                .filter(replica -> replica.heldTicks().contains(tick))
-                .toList();
-        long expectedSeqNo = table.getExpectedSeqNo(shard);
-        // A replica that is behind, or that has only just joined at a later tick, does not hold the point back.
-        boolean awaitsReplica = counted.stream()
-                .anyMatch(replica -> !holders.contains(replica)
-                        && !replica.heldTicks().isEmpty()
-                        && replica.getNewestHeldSeqNo() >= expectedSeqNo
-                        && replica.heldTicks().getFirst().seqNo() < tick.seqNo());
         // The old point keeps serving until the result of a catch-up can survive the loss of one node. A replica
         // that has moved elsewhere is not restored, so it never becomes the second copy.
         boolean awaitsSecondCopy = holders.size() == 1
                 && holders.getFirst().exactFromSeqNo() > point.seqNo()
                 && placedNodes.stream()
                         .map(replicas::get)
-                        .anyMatch(replica -> replica != null
-                                && replica.state() == State.BACKFILLING
-                                && holdsPointOrNewer(replica)
-                                && !holders.contains(replica));
-        return awaitsReplica || holders.isEmpty() || awaitsSecondCopy ? Vote.BLOCKS : Vote.HOLDS;
+                        .anyMatch(replica ->
+                                replica != null && isServingDuringBackfill(replica) && !holders.contains(replica));
+        return holders.isEmpty() || awaitsSecondCopy ? Vote.BLOCKS : Vote.HOLDS;
     }
 
-    private boolean holdsPointOrNewer(ReplicaStatus replica) {
-        return !replica.heldTicks().isEmpty() && replica.getNewestHeldSeqNo() >= point.seqNo();
+    private boolean isServingDuringBackfill(ReplicaStatus replica) {
+        return replica.state() == State.BACKFILLING
+                && !replica.heldTicks().isEmpty()
+                && replica.getNewestHeldSeqNo() >= point.seqNo();
     }
 }

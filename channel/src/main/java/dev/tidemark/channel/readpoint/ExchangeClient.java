@@ -4,6 +4,7 @@ import dev.tidemark.channel.readpoint.RegisterProtocol.Exchange;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
@@ -11,6 +12,7 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,14 +25,31 @@ import org.jspecify.annotations.Nullable;
 public final class ExchangeClient {
     private static final Duration CALL_TIMEOUT = Duration.ofMillis(500);
 
+    /** Every exchange reaches every relay. This limits all gateways of a region to 10,000 exchanges a second. */
+    private static final Duration GAP_PER_GATEWAY = Duration.ofNanos(100_000);
+
+    /** What an exchange needs of a topology. Computing it scans every node of the cluster. */
+    private record Members(Topology topology, List<String> relays, long gapNanos) {
+        static Members ofRegion(Topology topology, String region) {
+            return new Members(
+                    topology,
+                    topology.listVotingRelays(region),
+                    topology.listNodes(region, Role.GATEWAY).size() * GAP_PER_GATEWAY.toNanos());
+        }
+    }
+
     private final RoleContext context;
     private ObservedPoint lastPoint = new ObservedPoint(Tick.ZERO, null);
     private Tick nextCandidate = Tick.ZERO;
     private @Nullable CompletableFuture<ObservedPoint> nextResult;
     private boolean exchanging;
+    private long nextStartNanoTime;
+    private Members members;
 
     public ExchangeClient(RoleContext context) {
         this.context = context;
+        nextStartNanoTime = context.loop().getNanoTime();
+        members = Members.ofRegion(context.getTopology(), context.node().region());
     }
 
     /**
@@ -55,15 +74,37 @@ public final class ExchangeClient {
         return lastPoint;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost more than computing the members.
+    private synchronized Members getMembers() {
+        Topology topology = context.getTopology();
+        if (topology != members.topology()) {
+            members = Members.ofRegion(topology, context.node().region());
+        }
+        return members;
+    }
+
     private void startNextExchange() {
-        CompletableFuture<ObservedPoint> result;
-        Tick candidate;
+        long delayNanos;
         synchronized (this) {
             if (exchanging || nextResult == null) {
                 return;
             }
             exchanging = true;
-            result = nextResult;
+            delayNanos = nextStartNanoTime - context.loop().getNanoTime();
+        }
+        if (delayNanos > 0) {
+            context.loop().schedule(Duration.ofNanos(delayNanos), this::startExchange);
+        } else {
+            startExchange();
+        }
+    }
+
+    private void startExchange() {
+        CompletableFuture<ObservedPoint> result;
+        Tick candidate;
+        synchronized (this) {
+            nextStartNanoTime = context.loop().getNanoTime() + getMembers().gapNanos();
+            result = Objects.requireNonNull(nextResult);
             candidate = Tick.selectNewer(nextCandidate, lastPoint.tick());
             nextResult = null;
             nextCandidate = Tick.ZERO;
@@ -84,8 +125,7 @@ public final class ExchangeClient {
         }
 
         void startRound(Tick candidate, boolean writeBack) {
-            List<String> relays =
-                    context.getTopology().listVotingRelays(context.node().region());
+            List<String> relays = getMembers().relays();
             List<RegisterValue> replies = new ArrayList<>();
             outstandingCallCount.addAndGet(relays.size());
             for (String relay : relays) {

@@ -46,6 +46,9 @@ public final class ReadPointService implements RelayObserver {
     private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
     private static final Duration HOME_TIMEOUT = Duration.ofSeconds(3);
 
+    /** A proposal reads every node's report, so one per report would cost the square of the node count. */
+    private static final Duration PROPOSAL_GAP_PER_NODE = Duration.ofNanos(20_000);
+
     private final RoleContext context;
     private final EventLoop loop;
     private final String region;
@@ -66,6 +69,8 @@ public final class ReadPointService implements RelayObserver {
     private boolean homeReachable;
     private boolean historyMismatch;
     private boolean timersStarted;
+    private boolean proposalScheduled;
+    private long lastProposalNanos;
     private long homeReseedSeqNo;
 
     private ReadPointService(
@@ -76,6 +81,7 @@ public final class ReadPointService implements RelayObserver {
         stateLogger = new RegionStateLogger(context.settings().get(CoreSettings.STALE_AFTER));
         this.home = home;
         this.linkStatus = linkStatus;
+        lastProposalNanos = loop.getNanoTime();
         freshness = new FreshnessTracker(loop);
         register = new MaxRegister(context, disk, diskExecutor, freshness);
         store = register.getStore();
@@ -195,7 +201,7 @@ public final class ReadPointService implements RelayObserver {
         }
         requireRecovered();
         replicas.addReport(node, report);
-        proposeCandidate();
+        scheduleProposal();
         return new RegionPosition(getPublishedTick(), register.getSyncedTick());
     }
 
@@ -208,6 +214,25 @@ public final class ReadPointService implements RelayObserver {
 
     private Tick getPublishedTick() {
         return store.getPendingState().publishedTick();
+    }
+
+    /** Proposes at once, unless a report has just caused a proposal. */
+    private void scheduleProposal() {
+        if (proposalScheduled) {
+            return;
+        }
+        long nowNanos = loop.getNanoTime();
+        long delayNanos = lastProposalNanos + replicas.getNodeCount() * PROPOSAL_GAP_PER_NODE.toNanos() - nowNanos;
+        if (delayNanos <= 0) {
+            lastProposalNanos = nowNanos;
+            proposeCandidate();
+        } else {
+            proposalScheduled = true;
+            loop.schedule(Duration.ofNanos(delayNanos), () -> {
+                proposalScheduled = false;
+                scheduleProposal();
+            });
+        }
     }
 
     private void proposeCandidate() {
@@ -309,6 +334,9 @@ public final class ReadPointService implements RelayObserver {
                 store.findCatalog(point.catalogSeqNo()).map(Catalog::indexes).orElse(List.of())) {
             generations.put(index.name(), index.getActiveGeneration(region).number());
         }
+        Map<String, List<ReplicaStatus>> replicasByNode = replicas.getLiveReplicasByNode();
+        replicasByNode.replaceAll((_, statuses) ->
+                statuses.stream().map(status -> status.abridgeTicks(point)).toList());
         return new RegionStatus(
                 region,
                 context.node().name(),
@@ -317,7 +345,7 @@ public final class ReadPointService implements RelayObserver {
                 generations,
                 link.withHistoryMismatch(
                         historyMismatch || (link.historyMismatch() && !homeReachable), isSuperseded(point)),
-                replicas.getLiveReplicasByNode(),
+                replicasByNode,
                 readiness.listUnavailableNodes(replicas::isLive));
     }
 }

@@ -16,7 +16,8 @@ public interface RegionLink {
      * @param pointCatalog the catalog at {@code point}; the node keeps the replicas that it names
      * @param latestCatalog the newest catalog in the region; the node runs the replicas that it names
      * @param latestTick the newest tick in the region; a subscription after it starts at the head of the stream
-     * @param replicas by index node, for the nodes that have reported recently; up to 250 ms old
+     * @param replicas by index node, as in {@link RegionStatus}; up to 250 ms old, plus 5 ms for each index node
+     *     above 20
      * @param confirmedNanos on the event loop's clock: {@code latestTick} is at or past every point that was published
      *     before this time, and {@code replicas} was read after it. It stops advancing on a node that is cut off.
      */

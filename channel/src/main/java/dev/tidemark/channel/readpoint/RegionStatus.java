@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param point a read point that a majority of the relays holds
  * @param lagMs the upper bound on the lag of {@code point}, or null if none is known
  * @param generations by index name: the generation that answers at {@code point}
- * @param replicas by index node, for the nodes that have reported recently
+ * @param replicas by index node, for the nodes that have reported recently. Each lists only its oldest tick, its
+ *     newest, and {@code point} if it holds that.
  * @param unavailableNodes the region's nodes that are down or still recovering
  */
 public record RegionStatus(

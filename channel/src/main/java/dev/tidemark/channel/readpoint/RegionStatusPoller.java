@@ -21,18 +21,23 @@ public final class RegionStatusPoller {
 
     private final RoleContext context;
     private final Consumer<PolledStatus> listener;
+    private final int nodesPerInterval;
     private volatile @Nullable PolledStatus latest;
     private int relayIndex;
+    private int skippedPollCount;
 
-    RegionStatusPoller(RoleContext context, Consumer<PolledStatus> listener) {
+    /** After a successful poll, it waits one interval per {@code nodesPerInterval} index nodes in the status. */
+    RegionStatusPoller(RoleContext context, int nodesPerInterval, Consumer<PolledStatus> listener) {
         this.context = context;
+        this.nodesPerInterval = nodesPerInterval;
         this.listener = listener;
         relayIndex = context.node().name().hashCode();
     }
 
     /** Starts polling; {@code listener} runs on the loop. */
     public static RegionStatusPoller start(RoleContext context, Consumer<RegionStatus> listener) {
-        return new RegionStatusPoller(context, polled -> listener.accept(polled.status())).startPolling();
+        return new RegionStatusPoller(context, Integer.MAX_VALUE, polled -> listener.accept(polled.status()))
+                .startPolling();
     }
 
     /** Returns the latest status, unless it is older than one second. */
@@ -48,6 +53,11 @@ public final class RegionStatusPoller {
     }
 
     private void pollRelay() {
+        PolledStatus last = latest;
+        if (last != null
+                && ++skippedPollCount < Math.ceilDiv(last.status().replicas().size(), nodesPerInterval)) {
+            return;
+        }
         List<String> relays =
                 context.getTopology().listVotingRelays(context.node().region());
         if (!context.endpoint().isResponsive(relays.get(Math.floorMod(relayIndex, relays.size())))) {
@@ -65,6 +75,7 @@ public final class RegionStatusPoller {
                     } else if (previous == null || previous.nanoTime() < pollNanoTime) {
                         PolledStatus polled = new PolledStatus(pollNanoTime, status);
                         latest = polled;
+                        skippedPollCount = 0;
                         listener.accept(polled);
                     }
                 }));

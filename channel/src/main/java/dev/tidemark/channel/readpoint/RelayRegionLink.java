@@ -28,6 +28,9 @@ public final class RelayRegionLink implements RegionLink {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
+    /** A status lists every replica, so the index nodes of a region together poll at most 200 times a second. */
+    private static final int NODES_PER_POLL_INTERVAL = 20;
+
     private final RoleContext context;
     private final Consumer<View> listener;
     private final CatalogCache catalogs;
@@ -59,15 +62,15 @@ public final class RelayRegionLink implements RegionLink {
     }
 
     /**
-     * Starts reporting. {@code listener} runs on the loop whenever the view changes, and about ten times a second while
-     * a relay answers. Its first view already lists the replicas of the other nodes. No view contradicts a point that {@code disk}
+     * Starts reporting. {@code listener} runs on the loop whenever the view changes, and after each poll of
+     * the region's status. Its first view already lists the replicas of the other nodes. No view contradicts a point that {@code disk}
      * records, unless it carries a re-seed.
      */
     public static RelayRegionLink start(
             RoleContext context, Disk disk, Executor diskExecutor, Consumer<View> listener) {
         RelayRegionLink link = new RelayRegionLink(context, disk, diskExecutor, listener);
         context.loop().schedulePeriodically(HEARTBEAT_INTERVAL, link::sendReport);
-        new RegionStatusPoller(context, status -> {
+        new RegionStatusPoller(context, NODES_PER_POLL_INTERVAL, status -> {
                     link.regionStatus = status;
                     link.deliverView();
                 })

@@ -1,12 +1,15 @@
 package dev.tidemark.channel.readpoint;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one replica, as its index node reports it.
+ * The state of one replica, as its index node reports it. Its wire form has no field names, which would be most of it.
  *
  * @param heldTicks the ticks at which it has an exact, open reader, ascending. A tick past a backfill or a peer copy
  *     is listed only once an exact commit precedes it.
@@ -17,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param documentsTotal the estimated total of {@code documentsDone}
  * @param unindexedDocumentError names a stored document that this generation's mapping rejects
  */
+@JsonFormat(shape = Shape.ARRAY)
 public record ReplicaStatus(
-        ShardId shard,
+        @JsonFormat(shape = Shape.ARRAY) ShardId shard,
         State state,
-        List<Tick> heldTicks,
+        @JsonFormat(shape = Shape.ARRAY) List<Tick> heldTicks,
         long appliedSeqNo,
         long replayFloorSeqNo,
         long exactFromSeqNo,
@@ -36,6 +40,26 @@ public record ReplicaStatus(
         BACKFILLING,
         /** Unusable until it has been restored. */
         FAILED
+    }
+
+    /** Returns this status with only the oldest tick, the newest, and {@code point} if it is held. */
+    ReplicaStatus abridgeTicks(Tick point) {
+        List<Tick> ticks = new ArrayList<>(3);
+        for (int i = 0; i < heldTicks.size(); i++) {
+            if (i == 0 || i == heldTicks.size() - 1 || heldTicks.get(i).equals(point)) {
+                ticks.add(heldTicks.get(i));
+            }
+        }
+        return new ReplicaStatus(
+                shard,
+                state,
+                ticks,
+                appliedSeqNo,
+                replayFloorSeqNo,
+                exactFromSeqNo,
+                documentsDone,
+                documentsTotal,
+                unindexedDocumentError);
     }
 
     public long getNewestHeldSeqNo() {

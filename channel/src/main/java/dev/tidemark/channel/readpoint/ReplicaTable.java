@@ -20,10 +20,15 @@ final class ReplicaTable {
     /** A replica that lacks a tick which another replica of its shard has held for this long is behind. */
     static final Duration MAX_REPLICA_DELAY = Duration.ofMillis(200);
 
+    /** A replica that has been behind must keep up for this long before the point waits for it again. */
+    static final Duration REJOIN_DELAY = Duration.ofSeconds(1);
+
     /** The log is kept this long for a node that has stopped reporting, whatever the retention limit. */
     private static final Duration REPORT_RETENTION = Duration.ofMinutes(1);
 
     private record ReceivedReport(long nanoTime, ReplicaReport report) {}
+
+    private record ReplicaId(String node, ShardId shard) {}
 
     private final EventLoop loop;
     private final long startNanoTime;
@@ -31,6 +36,9 @@ final class ReplicaTable {
 
     /** For each shard, the newest tick that any replica held, by the time at which it was first reported. */
     private final Map<ShardId, NavigableMap<Long, Long>> leadingSeqNos = new HashMap<>();
+
+    /** When each replica was last found behind. */
+    private final Map<ReplicaId, Long> behindNanoTimes = new HashMap<>();
 
     ReplicaTable(EventLoop loop) {
         this.loop = loop;
@@ -46,6 +54,12 @@ final class ReplicaTable {
         }
         long now = loop.getNanoTime();
         reports.put(node, new ReceivedReport(now, report));
+        // The previous report was the replica's state until now.
+        for (ReplicaStatus replica : (previous == null ? report : previous.report()).replicas()) {
+            if (isBehind(replica)) {
+                behindNanoTimes.put(new ReplicaId(node, replica.shard()), now);
+            }
+        }
         for (ReplicaStatus replica : report.replicas()) {
             NavigableMap<Long, Long> history = leadingSeqNos.computeIfAbsent(replica.shard(), _ -> new TreeMap<>());
             if (history.isEmpty()
@@ -57,6 +71,7 @@ final class ReplicaTable {
 
     void discardExpiredEntries() {
         reports.values().removeIf(received -> !isYoungerThan(received.nanoTime(), REPORT_RETENTION));
+        behindNanoTimes.values().removeIf(nanoTime -> !isYoungerThan(nanoTime, REJOIN_DELAY));
         leadingSeqNos
                 .keySet()
                 .retainAll(streamReportedReplicas().map(ReplicaStatus::shard).collect(Collectors.toSet()));
@@ -76,6 +91,11 @@ final class ReplicaTable {
                 && loop.getNanoTime() - received.nanoTime() < loop.scaleTimeout(LIVENESS_TIMEOUT.toNanos());
     }
 
+    int getNodeCount() {
+        return reports.size();
+    }
+
+    /** Returns a new, mutable map. */
     Map<String, List<ReplicaStatus>> getLiveReplicasByNode() {
         Map<String, List<ReplicaStatus>> replicas = new TreeMap<>();
         reports.forEach((node, received) -> {
@@ -86,12 +106,17 @@ final class ReplicaTable {
         return replicas;
     }
 
-    /** Returns the tick that a replica of {@code shard} must have reached, or it is behind. */
-    long getExpectedSeqNo(ShardId shard) {
-        NavigableMap<Long, Long> history = leadingSeqNos.get(shard);
+    /** Returns whether the point waits for {@code replica}. One that replays, or keeps falling behind, is not awaited. */
+    boolean isKeepingUp(String node, ReplicaStatus replica) {
+        Long behindNanoTime = behindNanoTimes.get(new ReplicaId(node, replica.shard()));
+        return !isBehind(replica) && (behindNanoTime == null || !isYoungerThan(behindNanoTime, REJOIN_DELAY));
+    }
+
+    private boolean isBehind(ReplicaStatus replica) {
+        NavigableMap<Long, Long> history = leadingSeqNos.get(replica.shard());
         Map.Entry<Long, Long> entry =
                 history == null ? null : history.floorEntry(loop.getNanoTime() - MAX_REPLICA_DELAY.toNanos());
-        return entry == null ? 0 : entry.getValue();
+        return entry != null && replica.getNewestHeldSeqNo() < entry.getValue();
     }
 
     /** Returns the oldest position that a replica may replay from; 0 until every node has had time to report. */

@@ -43,6 +43,22 @@ class CandidateSelectorTest {
     }
 
     @Test
+    void waitsAgainOnlyForAReplicaThatHasKeptUp() {
+        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4));
+        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3));
+        simulation.runFor(ReplicaTable.MAX_REPLICA_DELAY.plusMillis(1));
+        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5));
+        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3, 4));
+        assertThat(selectTickNumber(10)).contains(5L);
+
+        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5));
+        simulation.runFor(ReplicaTable.REJOIN_DELAY);
+        report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5, 6));
+        report("index-2", createReplica(1, 0, FOLLOWING, 0, 3, 4, 5));
+        assertThat(selectTickNumber(10)).contains(5L);
+    }
+
+    @Test
     void waitsForALiveShardButNotForADeadOne() {
         report("index-2", createReplica(1, 1, FOLLOWING, 0, 3));
         simulation.runFor(ReplicaTable.LIVENESS_TIMEOUT.minusMillis(1));

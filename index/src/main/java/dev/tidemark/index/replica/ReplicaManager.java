@@ -81,6 +81,9 @@ public final class ReplicaManager {
     private final Map<ShardId, Replica> openReplicas = new ConcurrentHashMap<>();
     private @Nullable RegionSnapshot region;
 
+    /** The oldest point in use when the view's reports arrived. They age between polls, while the point moves. */
+    private long reportsPointSeqNo;
+
     /**
      * Starts the manager, which opens nothing before its first view.
      *
@@ -176,7 +179,11 @@ public final class ReplicaManager {
     }
 
     private void acceptView(RegionLink.View view) {
+        pointHistory.observePoint(view.point().seqNo());
         services.context().membership().observeCatalog(view.latestCatalog());
+        if (region == null || !region.view().replicas().equals(view.replicas())) {
+            reportsPointSeqNo = pointHistory.getRecentSeqNo();
+        }
         region = new RegionSnapshot(services.context().node(), view);
         updateReplicas();
     }
@@ -198,7 +205,7 @@ public final class ReplicaManager {
             Slot slot = entry.getValue();
             if (slot.discarded != null) {
                 deleteShard(shard, slot);
-            } else if (placedShards.contains(shard) || current.awaitsNewHolders(shard, pointHistory.getRecentSeqNo())) {
+            } else if (placedShards.contains(shard) || current.awaitsNewHolders(shard, reportsPointSeqNo)) {
                 slot.neededNanos = now;
                 slot.withdrawnNanos = null;
                 slot.obsoleteCatalogSeqNo = Long.MAX_VALUE;

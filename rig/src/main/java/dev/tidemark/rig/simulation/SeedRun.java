@@ -31,7 +31,7 @@ public record SeedRun(
     }
 
     static SeedRun runSeed(long seed, boolean traced, Defect defect) {
-        SimulatedCluster cluster = new SimulatedCluster(seed, defect);
+        SimulatedCluster cluster = new SimulatedCluster(seed, Scenario.createFromSeed(seed), defect);
         Simulation simulation = cluster.getSimulation();
         if (traced) {
             simulation.setTracer(process ->
@@ -61,11 +61,7 @@ public record SeedRun(
 
     private static void runPhases(SimulatedCluster cluster) {
         Workload workload = new Workload(cluster);
-        for (SimulatedNode node : cluster.listNodes()) {
-            // Processes that started together would run their timers in lockstep.
-            cluster.getSimulation().runFor(Duration.ofNanos(cluster.getRandom().nextLong(30_000_000)));
-            node.startProcess();
-        }
+        cluster.startNodes();
         workload.createIndex(Workload.MAIN_INDEX);
         if (!cluster.waitUntil(
                 () -> !cluster.getHistory().getState().catalog().indexes().isEmpty(), START_TIMEOUT)) {

@@ -26,9 +26,9 @@ final class SimulatedCluster {
     private final LogGroup logGroup;
     private final List<SimulatedNode> nodes = new ArrayList<>();
 
-    SimulatedCluster(long seed, Defect defect) {
+    SimulatedCluster(long seed, Scenario scenario, Defect defect) {
         this.defect = defect;
-        scenario = Scenario.createFromSeed(seed);
+        this.scenario = scenario;
         simulation = new Simulation(seed, scenario.settings().get(CoreSettings.TIMER_SCALE));
         network = new SimulatedNetwork(simulation, scenario.topology());
         history = new CommittedHistory(scenario.topology());
@@ -83,6 +83,14 @@ final class SimulatedCluster {
         return nodes.stream()
                 .filter(node -> node.getSpec().region().equals(region))
                 .toList();
+    }
+
+    void startNodes() {
+        for (SimulatedNode node : nodes) {
+            // Processes that started together would run their timers in lockstep.
+            simulation.runFor(Duration.ofNanos(getRandom().nextLong(30_000_000)));
+            node.startProcess();
+        }
     }
 
     /** Returns the gateways of those of {@code nodes} that are running. */

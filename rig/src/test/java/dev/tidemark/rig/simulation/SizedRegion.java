@@ -1,0 +1,47 @@
+package dev.tidemark.rig.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.home.api.CreateIndexRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A distant region of a given size, with one role per node and the default timers, beside a home of three nodes. */
+record SizedRegion(int indexNodeCount, int gatewayCount, int shardCount, int copyCount) {
+    static final String NAME = "eu";
+
+    /** Returns the cluster once its index is served under the workload. */
+    SimulatedCluster startCluster(long seed, Defect defect) {
+        List<NodeSpec> nodes = new ArrayList<>();
+        addNodes(nodes, "home", "node", 3, List.of(Role.LOG, Role.RELAY, Role.INDEX, Role.GATEWAY));
+        addNodes(nodes, NAME, "relay", 3, List.of(Role.RELAY));
+        addNodes(nodes, NAME, "index", indexNodeCount, List.of(Role.INDEX));
+        addNodes(nodes, NAME, "gateway", gatewayCount, List.of(Role.GATEWAY));
+        SimulatedCluster cluster = new SimulatedCluster(
+                seed, new Scenario(new Topology("home", nodes), Settings.DEFAULTS, List.of()), defect);
+        cluster.startNodes();
+        cluster.getSimulation().runFor(Duration.ofSeconds(1));
+        String body = "{\"settings\":{\"number_of_shards\":" + shardCount + ",\"number_of_replicas\":" + (copyCount - 1)
+                + "}}";
+        GatewayNode gateway = SimulatedCluster.listGateways(cluster.listNodes()).getFirst();
+        assertThat(cluster.awaitResult(
+                        gateway.callHome(new CreateIndexRequest(Workload.MAIN_INDEX, body.getBytes(UTF_8)))))
+                .isPresent();
+        new Workload(cluster).startClients();
+        cluster.getSimulation().runFor(Duration.ofSeconds(3));
+        return cluster;
+    }
+
+    private static void addNodes(List<NodeSpec> nodes, String region, String kind, int count, List<Role> roles) {
+        for (int number = 1; number <= count; number++) {
+            nodes.add(new NodeSpec(region + "-" + kind + "-" + number, region, roles, "", 0, 0, 0, Map.of()));
+        }
+    }
+}
