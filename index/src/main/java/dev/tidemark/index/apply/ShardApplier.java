@@ -140,8 +140,7 @@ public final class ShardApplier {
         stepRunning = true;
         dispatchedSeqNo = endSeqNo;
         long afterSeqNo = appliedSeqNo;
-        ApplyStep.RecordSink sink =
-                backfill == null ? record -> writer.applyRecord(record, false) : backfill.beginLiveStep(endSeqNo);
+        ApplyStep.RecordSink sink = backfill == null ? writer::applyLiveRecord : backfill.beginLiveStep(endSeqNo);
         TaskScope.Action applyBatches = () ->
                 environment.metrics().appliedRecords().increment(ApplyStep.applyBatches(batches, afterSeqNo, sink));
         if (endTick == null || !isSnapshotDue()) {

@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.codecs.CodecUtil;
-import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentInfos;
@@ -22,7 +25,7 @@ import org.apache.lucene.util.StringHelper;
  *
  * <p>{@code IndexWriter.commit} stores whatever the writer holds at that moment, which is past the read point. A reader
  * is exactly one tick: its segment files are immutable and stay on disk while it is open, so they are hard-linked, and
- * its deletions, which exist only in memory, are written beside them.
+ * its deletions, which exist only in memory, are written beside them, as are the documents that it has in memory.
  */
 final class CommitFiles {
     private static final long NO_GENERATION = -1;
@@ -31,16 +34,22 @@ final class CommitFiles {
 
     /** Writes the documents of {@code snapshot} durably into the empty directory {@code target} at {@code path}. */
     static void writeSnapshot(LuceneSnapshot snapshot, Directory target, Path path) throws IOException {
-        SegmentInfos source = ((StandardDirectoryReader) snapshot.getReader()).getSegmentInfos();
+        SegmentInfos source = ((StandardDirectoryReader) snapshot.getBase()).getSegmentInfos();
         SegmentInfos commit = new SegmentInfos(source.getIndexCreatedVersionMajor());
         // A writer that starts from the commit must not reuse a segment name.
         commit.counter = source.counter;
         List<String> segmentFiles = new ArrayList<>();
-        for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
-            SegmentReader segment = (SegmentReader) leaf.reader();
-            segmentFiles.addAll(segment.getSegmentInfo().info.files());
-            commit.add(writeDeletions(segment, target));
+        List<LeafReader> bufferedLeaves = new ArrayList<>();
+        for (LeafReader leaf : snapshot.getLeaves()) {
+            if (FilterLeafReader.unwrap(leaf) instanceof SegmentReader segment) {
+                SegmentInfo info = segment.getSegmentInfo().info;
+                segmentFiles.addAll(info.files());
+                commit.add(writeDeletions(info, leaf, target));
+            } else {
+                bufferedLeaves.add(leaf);
+            }
         }
+        BufferedRecordFile.writeRecords(target, bufferedLeaves);
         target.sync(List.of(target.listAll()));
         snapshot.getWriter().syncFiles(segmentFiles);
         linkFiles(segmentFiles, snapshot.getWriter().getPath(), path);
@@ -53,9 +62,14 @@ final class CommitFiles {
         }
     }
 
-    /** Returns the names of all Lucene files of the commit in {@code directory}, in ascending order. */
+    /** Returns the names of the files that Lucene knows of the commit in {@code directory}. */
+    static Collection<String> listLuceneFiles(Directory directory) throws IOException {
+        return SegmentInfos.readLatestCommit(directory).files(true);
+    }
+
+    /** Returns the names of all files of the commit in {@code directory} but its state, in ascending order. */
     static List<String> listFiles(Directory directory) throws IOException {
-        return SegmentInfos.readLatestCommit(directory).files(true).stream()
+        return Stream.concat(listLuceneFiles(directory).stream(), Stream.of(BufferedRecordFile.NAME))
                 .sorted()
                 .toList();
     }
@@ -72,8 +86,8 @@ final class CommitFiles {
         return byteCount;
     }
 
-    private static SegmentCommitInfo writeDeletions(SegmentReader segment, Directory target) throws IOException {
-        SegmentInfo info = segment.getSegmentInfo().info;
+    private static SegmentCommitInfo writeDeletions(SegmentInfo info, LeafReader segment, Directory target)
+            throws IOException {
         SegmentCommitInfo withoutDeletions = describeSegment(info, 0, NO_GENERATION);
         int deletedCount = segment.numDeletedDocs();
         if (deletedCount == 0) {

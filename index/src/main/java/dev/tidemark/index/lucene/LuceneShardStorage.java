@@ -35,7 +35,7 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexFormatTooNewException;
 import org.apache.lucene.index.IndexFormatTooOldException;
-import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -43,14 +43,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of one replica. Each {@code commit-N} directory is a complete Lucene index plus a state file, which is
+ * The files of one replica. Each {@code commit-N} directory is a Lucene index, the documents that were not flushed to it, and a state file, which is
  * written last and deleted first. Each {@code scratch-N} directory belongs to a writer and is not durable. The
  * directories share their segment files through hard links.
  */
 final class LuceneShardStorage implements ShardStorage {
     private static final Logger LOG = LoggerFactory.getLogger(LuceneShardStorage.class);
     private static final String STATE_FILE_NAME = "commit.state";
-    private static final int STATE_FORMAT_VERSION = 1;
+    private static final int STATE_FORMAT_VERSION = 2;
     private static final Pattern COMMIT_DIRECTORY_NAME = Pattern.compile("commit-(\\d{1,18})");
     private static final Pattern LUCENE_FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
@@ -62,8 +62,8 @@ final class LuceneShardStorage implements ShardStorage {
     private final AtomicLong lastId = new AtomicLong();
     private final List<LuceneWriter> writers = new CopyOnWriteArrayList<>();
 
-    /** For each commit that this process wrote, the identity of the reader that it was written from. */
-    private final Map<Long, IndexReader.CacheKey> committedReaders = new ConcurrentHashMap<>();
+    /** For each commit that this process wrote, the key of the snapshot that it was written from. */
+    private final Map<Long, Object> committedSnapshots = new ConcurrentHashMap<>();
 
     LuceneShardStorage(LuceneNodeStorage node, ShardId shard, Layout layout, Path path, Consumer<Throwable> onFailure) {
         this.node = node;
@@ -104,7 +104,7 @@ final class LuceneShardStorage implements ShardStorage {
         Path scratchPath = Files.createDirectory(path.resolve("scratch-" + lastId.incrementAndGet()));
         if (base != null) {
             try (Directory directory = openCommitDirectory(base.id())) {
-                CommitFiles.linkFiles(CommitFiles.listFiles(directory), getCommitPath(base.id()), scratchPath);
+                CommitFiles.linkFiles(CommitFiles.listLuceneFiles(directory), getCommitPath(base.id()), scratchPath);
             }
         }
         String error = base == null ? null : base.state().unindexedDocumentError();
@@ -112,6 +112,11 @@ final class LuceneShardStorage implements ShardStorage {
         writers.removeIf(LuceneWriter::isDestroyed);
         writers.add(writer);
         node.registerWriter(writer);
+        if (base != null) {
+            try (Directory directory = openCommitDirectory(base.id())) {
+                BufferedRecordFile.readRecords(directory, shard.indexId(), writer::applyLiveRecord);
+            }
+        }
         return writer;
     }
 
@@ -119,7 +124,15 @@ final class LuceneShardStorage implements ShardStorage {
     public Snapshot openSnapshot(Commit commit) throws IOException {
         // The reader maps its files now, and needs the directory no longer.
         try (Directory directory = openCommitDirectory(commit.id())) {
-            return new LuceneSnapshot(shard.indexId(), DirectoryReader.open(directory), null);
+            BufferSegment buffer = new BufferSegment(Schema.of(layout));
+            // The commit's state already names any document that cannot be indexed.
+            BufferedRecordFile.readRecords(directory, shard.indexId(), put -> buffer.addDocument(put, (_, _) -> {}));
+            DirectoryReader reader = DirectoryReader.open(directory);
+            List<LeafReader> leaves = new ArrayList<>(LuceneSnapshot.listLeaves(reader));
+            if (buffer.getLiveCount() > 0) {
+                leaves.add(buffer.getReader());
+            }
+            return new LuceneSnapshot(shard.indexId(), reader, leaves, null);
         }
     }
 
@@ -127,17 +140,15 @@ final class LuceneShardStorage implements ShardStorage {
     public Commit writeCommit(Snapshot snapshot, ShardState state, @Nullable Commit replaceable) throws IOException {
         long startNanos = System.nanoTime();
         LuceneSnapshot source = (LuceneSnapshot) snapshot;
-        IndexReader.CacheKey readerKey =
-                source.getReader().getReaderCacheHelper().getKey();
         long id;
-        if (replaceable != null && readerKey.equals(committedReaders.get(replaceable.id()))) {
+        if (replaceable != null && source.getKey().equals(committedSnapshots.get(replaceable.id()))) {
             id = replaceable.id();
         } else {
             id = beginImport();
             try (Directory directory = openCommitDirectory(id)) {
                 CommitFiles.writeSnapshot(source, directory, getCommitPath(id));
             }
-            committedReaders.put(id, readerKey);
+            committedSnapshots.put(id, source.getKey());
         }
         getStateFile(id).writeValue(state);
         node.getMetrics().commitDuration().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
@@ -153,7 +164,7 @@ final class LuceneShardStorage implements ShardStorage {
 
     @Override
     public void deleteCommit(long commitId) throws IOException {
-        committedReaders.remove(commitId);
+        committedSnapshots.remove(commitId);
         // A power loss may undo part of this, but loadCommits discards a commit that lacks a file.
         Files.deleteIfExists(getCommitPath(commitId).resolve(STATE_FILE_NAME));
         IOUtils.rm(getCommitPath(commitId));

@@ -9,7 +9,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiBits;
+import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.MultiTerms;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.ReaderUtil;
@@ -25,16 +28,31 @@ import org.jspecify.annotations.Nullable;
 public final class LuceneSnapshot implements Snapshot {
     private static final int RECORD_OVERHEAD_BYTES = 32;
 
+    private final Object key = new Object();
     private final long indexId;
-    private final DirectoryReader reader;
+    private final DirectoryReader base;
+    private final List<LeafReader> leaves;
+    private final MultiReader reader;
     private final IndexSearcher searcher;
     private final @Nullable LuceneWriter writer;
 
-    /** Takes over one reference to {@code reader}, which belongs to {@code writer}, or to a commit if that is null. */
-    LuceneSnapshot(long indexId, DirectoryReader reader, @Nullable LuceneWriter writer) {
+    /**
+     * Takes over one reference to {@code base}, which belongs to {@code writer}, or to a commit if that is null.
+     *
+     * @param leaves segments of {@code base}, which may have further deletions, and segments in memory
+     */
+    LuceneSnapshot(long indexId, DirectoryReader base, List<LeafReader> leaves, @Nullable LuceneWriter writer)
+            throws IOException {
         this.indexId = indexId;
-        this.reader = reader;
+        this.base = base;
+        this.leaves = leaves;
         this.writer = writer;
+        reader = new MultiReader(leaves.toArray(LeafReader[]::new)) {
+            @Override
+            protected synchronized void doClose() throws IOException {
+                base.decRef();
+            }
+        };
         searcher = new IndexSearcher(reader);
         // Lucene's cache builds a whole-segment bit set under shared locks, which defeats early termination.
         searcher.setQueryCache(null);
@@ -44,8 +62,21 @@ public final class LuceneSnapshot implements Snapshot {
         return searcher;
     }
 
-    DirectoryReader getReader() {
-        return reader;
+    static List<LeafReader> listLeaves(DirectoryReader reader) {
+        return reader.leaves().stream().map(LeafReaderContext::reader).toList();
+    }
+
+    DirectoryReader getBase() {
+        return base;
+    }
+
+    List<LeafReader> getLeaves() {
+        return leaves;
+    }
+
+    /** Returns an object that identifies this snapshot, and does not keep its documents reachable. */
+    Object getKey() {
+        return key;
     }
 
     LuceneWriter getWriter() {

@@ -9,6 +9,7 @@ import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +32,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An {@link IndexWriter} in a scratch directory. It never commits: {@link CommitFiles} makes any of its snapshots
+ * An {@link IndexWriter} in a scratch directory, which live records reach through a {@link BufferedIndex}. It never commits: {@link CommitFiles} makes any of its snapshots
  * durable elsewhere. The directory is deleted once the writer and all of its snapshots are closed.
  */
 final class LuceneWriter implements ShardWriter {
     private static final Logger LOG = LoggerFactory.getLogger(LuceneWriter.class);
+
+    /** About 20,000 documents of 1 KB. A search reads the buffer without early termination. */
+    private static final long MAX_LIVE_BUFFER_BYTES = 64 << 20;
 
     private final LuceneNodeStorage node;
     private final ShardId shard;
@@ -53,7 +58,13 @@ final class LuceneWriter implements ShardWriter {
     private final Object syncLock = new Object();
     private Set<String> syncedFiles = Set.of();
     private volatile @Nullable String unindexedDocumentError;
-    private volatile @Nullable LuceneSnapshot latestSnapshot;
+    private volatile long bufferBytes = MAX_LIVE_BUFFER_BYTES;
+
+    /** Null while records go straight to the writer. Changed under this object's lock. */
+    private volatile @Nullable BufferedIndex buffered;
+
+    /** Guarded by this. */
+    private @Nullable LuceneSnapshot latestSnapshot;
 
     LuceneWriter(
             LuceneNodeStorage node,
@@ -79,7 +90,22 @@ final class LuceneWriter implements ShardWriter {
     }
 
     @Override
+    public synchronized void applyLiveRecord(DocumentRecord record) throws IOException {
+        BufferedIndex index = buffered;
+        if (index == null) {
+            index = new BufferedIndex(
+                    writer, schema, () -> trackReader(DirectoryReader.open(writer)), this::reportUnindexed);
+            buffered = index;
+        }
+        // One buffer fills while the previous one is flushed.
+        index.applyRecord(record, Math.min(bufferBytes / 2, MAX_LIVE_BUFFER_BYTES));
+    }
+
+    @Override
     public void applyRecord(DocumentRecord record, boolean absent) throws IOException {
+        if (buffered != null) {
+            stopBuffering();
+        }
         if (!(record instanceof DocumentRecord.Put put)) {
             writer.deleteDocuments(StoredDocuments.createIdTerm(record.id()));
             return;
@@ -102,32 +128,29 @@ final class LuceneWriter implements ShardWriter {
     }
 
     @Override
-    public Snapshot openSnapshot() throws IOException {
+    public synchronized Snapshot openSnapshot() throws IOException {
         long startNanos = System.nanoTime();
         LuceneSnapshot previous = latestSnapshot;
-        DirectoryReader reader = previous == null
-                ? DirectoryReader.open(writer)
-                : DirectoryReader.openIfChanged(previous.getReader(), writer);
-        if (reader == null && previous != null) {
-            previous.getReader().incRef();
-            return previous;
-        }
-        referenceCount.incrementAndGet();
-        reader.getReaderCacheHelper().addClosedListener(_ -> releaseReference());
-        LuceneSnapshot snapshot = new LuceneSnapshot(shard.indexId(), reader, this);
-        reader.incRef();
+        BufferedIndex index = buffered;
+        LuceneSnapshot snapshot = index == null ? openWriterSnapshot(previous) : openBufferedSnapshot(index, previous);
         latestSnapshot = snapshot;
-        if (previous != null) {
+        if (previous != null && !previous.equals(snapshot)) {
             previous.close();
         }
+        snapshot.tryAcquire();
         metrics.refreshDuration().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
         return snapshot;
     }
 
     @Override
     public void close() {
-        releaseLatestSnapshot();
-        releaseReference();
+        try {
+            releaseReaders();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            releaseReference();
+        }
     }
 
     Path getPath() {
@@ -139,6 +162,7 @@ final class LuceneWriter implements ShardWriter {
     }
 
     void setBufferBytes(long bufferBytes) {
+        this.bufferBytes = bufferBytes;
         config.setRAMBufferSizeMB((double) bufferBytes / (1 << 20));
     }
 
@@ -159,8 +183,7 @@ final class LuceneWriter implements ShardWriter {
         }
         node.unregisterWriter(this);
         try {
-            releaseLatestSnapshot();
-            IOUtils.close(writer, directory, () -> IOUtils.rm(path));
+            IOUtils.close(writer, this::releaseReaders, directory, () -> IOUtils.rm(path));
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot discard the scratch directory {}: {}", path, e.toString());
         }
@@ -188,12 +211,45 @@ final class LuceneWriter implements ShardWriter {
         }
     }
 
-    private void releaseLatestSnapshot() {
-        LuceneSnapshot snapshot = latestSnapshot;
-        latestSnapshot = null;
-        if (snapshot != null) {
-            snapshot.close();
+    private LuceneSnapshot openWriterSnapshot(@Nullable LuceneSnapshot previous) throws IOException {
+        if (previous != null && previous.getBase().isCurrent()) {
+            return previous;
         }
+        DirectoryReader reader = trackReader(DirectoryReader.open(writer));
+        return new LuceneSnapshot(shard.indexId(), reader, LuceneSnapshot.listLeaves(reader), this);
+    }
+
+    private LuceneSnapshot openBufferedSnapshot(BufferedIndex index, @Nullable LuceneSnapshot previous)
+            throws IOException {
+        index.maybeFlush();
+        List<LeafReader> leaves = index.listLeaves();
+        if (previous != null && previous.getLeaves().equals(leaves)) {
+            return previous;
+        }
+        index.getBase().incRef();
+        return new LuceneSnapshot(shard.indexId(), index.getBase(), leaves, this);
+    }
+
+    private DirectoryReader trackReader(DirectoryReader reader) {
+        referenceCount.incrementAndGet();
+        reader.getReaderCacheHelper().addClosedListener(_ -> releaseReference());
+        return reader;
+    }
+
+    private synchronized void stopBuffering() throws IOException {
+        BufferedIndex index = buffered;
+        if (index != null) {
+            index.flushChanges();
+            releaseReaders();
+        }
+    }
+
+    private synchronized void releaseReaders() throws IOException {
+        LuceneSnapshot snapshot = latestSnapshot;
+        BufferedIndex index = buffered;
+        latestSnapshot = null;
+        buffered = null;
+        IOUtils.close(snapshot == null ? null : snapshot::close, index == null ? null : index::close);
     }
 
     private void releaseReference() {

@@ -10,9 +10,11 @@ import org.apache.lucene.index.IndexCommit;
 import org.apache.lucene.index.IndexDeletionPolicy;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.MergeTrigger;
 import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.store.Directory;
 
-/** The Lucene settings for a writer that is refreshed ten times a second. See journal/shard-apply.md. */
+/** The Lucene settings of a shard's writer. See journal/shard-apply.md. */
 final class WriterConfigs {
     /** A lower floor leaves more segments to search; a higher one merges the same small segments more often. */
     private static final double FLOOR_SEGMENT_MEGABYTES = 4;
@@ -60,6 +62,21 @@ final class WriterConfigs {
             this.onFailure = onFailure;
             int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
             setMaxMergesAndThreads(threadCount + MAX_WAITING_MERGE_COUNT, threadCount);
+        }
+
+        /** A flush is an {@code addIndexes}. It runs on its caller's thread, so it never waits behind merges. */
+        @Override
+        public void merge(MergeSource source, MergeTrigger trigger) throws IOException {
+            if (trigger == MergeTrigger.ADD_INDEXES) {
+                source.merge(source.getNextMerge());
+            } else {
+                super.merge(source, trigger);
+            }
+        }
+
+        @Override
+        public Directory wrapForMerge(MergePolicy.OneMerge merge, Directory directory) {
+            return merge.segments.isEmpty() ? directory : super.wrapForMerge(merge, directory);
         }
 
         @Override

@@ -13,6 +13,14 @@ public interface ShardWriter extends AutoCloseable {
      */
     void applyRecord(DocumentRecord record, boolean absent) throws IOException;
 
+    /**
+     * Has the effect of {@link #applyRecord}, but makes the next snapshot cheap. No other record may be applied at the
+     * same time, and a change between the two methods is slow.
+     */
+    default void applyLiveRecord(DocumentRecord record) throws IOException {
+        applyRecord(record, false);
+    }
+
     /** Names the first document that this writer, or the commit that it started from, stored unindexed. */
     @Nullable
     String getUnindexedDocumentError();

@@ -1,0 +1,237 @@
+package dev.tidemark.index.lucene;
+
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.index.memory.MemoryReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies live records in front of an {@link IndexWriter}, so that a tick costs no flush. New documents go to a buffer in
+ * memory, and deletions to bit sets. Every few seconds a background thread passes both to the writer, which nothing else
+ * modifies meanwhile. An id has at most one live document in all segments. Not thread-safe.
+ */
+final class BufferedIndex {
+    /** Bounds the documents that each commit stores as records, and the time until a merged segment is searched. */
+    private static final long MAX_BUFFER_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final int DELETION_BYTES = 128;
+    private static final Executor FLUSH_EXECUTOR =
+            task -> Thread.ofPlatform().name("index-flush").daemon().start(task);
+
+    /** A deletion outside the buffer, which the writer has yet to receive. */
+    private record Deletion(Term id, MutableSegment segment, int docId) {}
+
+    private final IndexWriter writer;
+    private final Schema schema;
+    private final IOSupplier<DirectoryReader> readerOpener;
+    private final BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed;
+
+    /** The segments of {@code base}, and the buffer that is being flushed, in the order of lookups. */
+    private final List<MutableSegment> segments = new ArrayList<>();
+
+    private Map<IndexReader.CacheKey, DiskSegment> diskSegments = Map.of();
+    private DirectoryReader base;
+    private BufferSegment buffer;
+    private List<Deletion> deletions = new ArrayList<>();
+    private @Nullable CompletableFuture<DirectoryReader> flush;
+    private long bufferStartNanos = System.nanoTime();
+
+    /** {@code readerOpener} returns a new, current reader of {@code writer}, on any thread. */
+    BufferedIndex(
+            IndexWriter writer,
+            Schema schema,
+            IOSupplier<DirectoryReader> readerOpener,
+            BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed)
+            throws IOException {
+        this.writer = writer;
+        this.schema = schema;
+        this.readerOpener = readerOpener;
+        this.onUnindexed = onUnindexed;
+        buffer = new BufferSegment(schema);
+        base = readerOpener.get();
+        adoptSegments();
+    }
+
+    /** Waits for the previous flush if the buffer exceeds {@code maxBufferBytes} before that has ended. */
+    void applyRecord(DocumentRecord record, long maxBufferBytes) throws IOException {
+        Term id = StoredDocuments.createIdTerm(record.id());
+        int docId = buffer.findLiveDocId(id.bytes());
+        if (docId >= 0) {
+            buffer.markDeleted(docId);
+        } else {
+            deleteDocument(id, segments);
+        }
+        if (record instanceof DocumentRecord.Put put) {
+            buffer.addDocument(put, onUnindexed);
+        }
+        if (buffer.getAllocatedBytes() + (long) deletions.size() * DELETION_BYTES > maxBufferBytes) {
+            startFlush();
+        }
+    }
+
+    /** Adopts the result of a flush that has ended, and starts one that is due. It never waits for one. */
+    void maybeFlush() throws IOException {
+        if (flush != null && flush.isDone()) {
+            awaitFlush();
+        }
+        if (!hasUnflushedChanges()) {
+            bufferStartNanos = System.nanoTime();
+        } else if (flush == null && System.nanoTime() - bufferStartNanos > MAX_BUFFER_AGE_NANOS) {
+            startFlush();
+        }
+    }
+
+    /** Passes every change to the writer. */
+    void flushChanges() throws IOException {
+        startFlush();
+        awaitFlush();
+    }
+
+    /** Returns the reader that keeps the files of {@link #listLeaves} open, without adding a reference. */
+    DirectoryReader getBase() {
+        return base;
+    }
+
+    /** Returns the current documents. A leaf is the same object as before if its documents are. */
+    List<LeafReader> listLeaves() {
+        return Stream.concat(segments.stream(), Stream.of(buffer))
+                .filter(segment -> segment.getLiveCount() > 0)
+                .map(MutableSegment::getReader)
+                .toList();
+    }
+
+    /** Releases the readers, once a running flush has ended. Unflushed changes remain only in snapshots. */
+    void close() throws IOException {
+        DirectoryReader flushed =
+                flush == null ? null : flush.exceptionally(_ -> null).join();
+        IOUtils.close(flushed, base::decRef);
+    }
+
+    private boolean hasUnflushedChanges() {
+        return buffer.getAllocatedBytes() > 0 || !deletions.isEmpty();
+    }
+
+    private boolean deleteDocument(Term id, List<MutableSegment> candidates) throws IOException {
+        for (MutableSegment segment : candidates) {
+            int docId = segment.findLiveDocId(id.bytes());
+            if (docId >= 0) {
+                segment.markDeleted(docId);
+                deletions.add(new Deletion(id, segment, docId));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void startFlush() throws IOException {
+        awaitFlush();
+        LeafReader documents = buffer.getReader();
+        List<Deletion> flushedDeletions = deletions;
+        segments.addFirst(buffer);
+        buffer = new BufferSegment(schema);
+        deletions = new ArrayList<>();
+        bufferStartNanos = System.nanoTime();
+        flush = CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return writeChanges(flushedDeletions, documents);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                FLUSH_EXECUTOR);
+    }
+
+    /** Runs on the flush thread. A segment's base reader changes only in {@link #awaitFlush}. */
+    private DirectoryReader writeChanges(List<Deletion> flushedDeletions, LeafReader documents) throws IOException {
+        for (Deletion deletion : flushedDeletions) {
+            // The doc id is void if the segment has been merged. A deletion by term cannot reach the id's new document,
+            // because addIndexes applies such deletions first.
+            if (writer.tryDeleteDocument(deletion.segment().openBaseReader(), deletion.docId()) < 0) {
+                writer.deleteDocuments(deletion.id());
+            }
+        }
+        if (documents.numDocs() > 0) {
+            MemoryReader reader = (MemoryReader) FilterLeafReader.unwrap(documents);
+            writer.addIndexes(reader.sortForFlush(documents.getLiveDocs(), schema.getIndexSort()));
+        }
+        return readerOpener.get();
+    }
+
+    private void awaitFlush() throws IOException {
+        if (flush == null) {
+            return;
+        }
+        DirectoryReader previous = base;
+        try {
+            base = flush.join();
+        } catch (CompletionException e) {
+            throw IOUtils.rethrowAlways(e.getCause() instanceof UncheckedIOException cause ? cause.getCause() : e);
+        }
+        flush = null;
+        try {
+            repeatDeletions(adoptSegments());
+        } finally {
+            previous.decRef();
+        }
+    }
+
+    /** Replaces the segments with those of {@code base}, and returns the new ones. The others keep their deletions. */
+    private List<MutableSegment> adoptSegments() throws IOException {
+        Map<IndexReader.CacheKey, DiskSegment> adopted = new HashMap<>();
+        List<MutableSegment> newSegments = new ArrayList<>();
+        segments.clear();
+        for (LeafReaderContext leaf : base.leaves()) {
+            IndexReader.CacheKey key = leaf.reader().getCoreCacheHelper().getKey();
+            DiskSegment segment = diskSegments.get(key);
+            if (segment == null) {
+                segment = new DiskSegment(leaf.reader());
+                newSegments.add(segment);
+            } else {
+                segment.replaceReader(leaf.reader());
+            }
+            adopted.put(key, segment);
+            segments.add(segment);
+        }
+        diskSegments = adopted;
+        segments.sort(Comparator.comparingInt(MutableSegment::getLiveCount).reversed());
+        return newSegments;
+    }
+
+    /** A document that was deleted during the flush is live again if it has moved, by that flush or by a merge. */
+    private void repeatDeletions(List<MutableSegment> newSegments) throws IOException {
+        List<Deletion> recentDeletions = deletions;
+        deletions = new ArrayList<>();
+        for (Deletion deletion : recentDeletions) {
+            if (segments.contains(deletion.segment())) {
+                deletions.add(deletion);
+            } else if (!deleteDocument(deletion.id(), newSegments)) {
+                throw new IllegalStateException("document ["
+                        + StoredDocuments.decodeId(deletion.id().bytes()) + "] is in no new segment after a flush");
+            }
+        }
+    }
+}

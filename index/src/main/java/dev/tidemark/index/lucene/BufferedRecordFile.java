@@ -1,0 +1,62 @@
+package dev.tidemark.index.lucene;
+
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.record.DocumentRecord;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.IOConsumer;
+
+/** The file of a commit that holds the documents which were only in memory. They are indexed again when it is opened. */
+final class BufferedRecordFile {
+    static final String NAME = "buffered.records";
+    private static final String FORMAT_NAME = "TidemarkBufferedRecords";
+    private static final int FORMAT_VERSION = 1;
+
+    private BufferedRecordFile() {}
+
+    static void writeRecords(Directory directory, List<LeafReader> leaves) throws IOException {
+        try (IndexOutput output = directory.createOutput(NAME, IOContext.DEFAULT)) {
+            CodecUtil.writeHeader(output, FORMAT_NAME, FORMAT_VERSION);
+            output.writeVInt(leaves.stream().mapToInt(LeafReader::numDocs).sum());
+            for (LeafReader leaf : leaves) {
+                StoredDocuments documents = new StoredDocuments(leaf);
+                Bits liveDocs = leaf.getLiveDocs();
+                for (int docId = 0; docId < leaf.maxDoc(); docId++) {
+                    if (liveDocs == null || liveDocs.get(docId)) {
+                        DocumentRecord.Put put = documents.readPut(docId, 0);
+                        output.writeLong(put.seqNo());
+                        output.writeString(put.id());
+                        output.writeLong(put.version());
+                        output.writeVInt(put.source().length);
+                        output.writeBytes(put.source(), put.source().length);
+                    }
+                }
+            }
+            CodecUtil.writeFooter(output);
+        }
+    }
+
+    /** Verifies the checksum of the whole file before it passes any record to {@code consumer}. */
+    static void readRecords(Directory directory, long indexId, IOConsumer<DocumentRecord.Put> consumer)
+            throws IOException {
+        try (IndexInput input = directory.openInput(NAME, IOContext.READONCE)) {
+            CodecUtil.checksumEntireFile(input);
+            CodecUtil.checkHeader(input, FORMAT_NAME, FORMAT_VERSION, FORMAT_VERSION);
+            for (int remainingCount = input.readVInt(); remainingCount > 0; remainingCount--) {
+                long seqNo = input.readLong();
+                String id = input.readString();
+                long version = input.readLong();
+                byte[] source = new byte[input.readVInt()];
+                input.readBytes(source, 0, source.length);
+                consumer.accept(new DocumentRecord.Put(seqNo, indexId, id, version, source));
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package dev.tidemark.index.memory;
+
+import java.util.Arrays;
+
+/**
+ * Grows the arrays of one segment, and counts their bytes. An array is replaced by a longer copy, so a reader that holds
+ * the previous array keeps every element that was written before.
+ */
+final class ArrayAllocator {
+    private long allocatedBytes;
+
+    long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    byte[] ensureLength(byte[] array, int length) {
+        return length <= array.length ? array : Arrays.copyOf(array, reserveLength(array.length, length, Byte.BYTES));
+    }
+
+    int[] ensureLength(int[] array, int length) {
+        return length <= array.length
+                ? array
+                : Arrays.copyOf(array, reserveLength(array.length, length, Integer.BYTES));
+    }
+
+    long[] ensureLength(long[] array, int length) {
+        return length <= array.length ? array : Arrays.copyOf(array, reserveLength(array.length, length, Long.BYTES));
+    }
+
+    void addBytes(long byteCount) {
+        allocatedBytes += byteCount;
+    }
+
+    private int reserveLength(int oldLength, int minimumLength, int elementBytes) {
+        int length = Math.addExact(minimumLength, minimumLength / 2 + 8);
+        allocatedBytes += (long) (length - oldLength) * elementBytes;
+        return length;
+    }
+}

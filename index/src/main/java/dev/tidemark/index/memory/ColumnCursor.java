@@ -1,0 +1,77 @@
+package dev.tidemark.index.memory;
+
+import java.util.Arrays;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.LongsRef;
+
+/** Iterates over the documents of a reader that have values in a column. */
+final class ColumnCursor extends DocIdSetIterator {
+    private final LongColumn.View column;
+    private final DocumentOrder order;
+    private int docId = -1;
+    private int startIndex;
+    private int valueCount;
+    private int readCount;
+    private long[] sortedValues = LongsRef.EMPTY_LONGS;
+
+    ColumnCursor(LongColumn.View column, DocumentOrder order) {
+        this.column = column;
+        this.order = order;
+    }
+
+    boolean advanceExact(int target) {
+        docId = target;
+        readCount = 0;
+        int segmentDocId = order.getSegmentDocId(target);
+        startIndex = column.getStartIndex(segmentDocId);
+        valueCount = column.getStartIndex(segmentDocId + 1) - startIndex;
+        return valueCount > 0;
+    }
+
+    int getValueCount() {
+        return valueCount;
+    }
+
+    /** Returns a value of the current document, in the order in which they were added. */
+    long getValue(int index) {
+        return column.values()[startIndex + index];
+    }
+
+    /** Returns the values of the current document one by one, ascending. */
+    long readNextSortedValue() {
+        if (valueCount == 1) {
+            return getValue(0);
+        }
+        if (readCount == 0) {
+            sortedValues = Arrays.copyOfRange(column.values(), startIndex, startIndex + valueCount);
+            Arrays.sort(sortedValues);
+        }
+        return sortedValues[readCount++];
+    }
+
+    @Override
+    public int docID() {
+        return docId;
+    }
+
+    @Override
+    public int nextDoc() {
+        return advance(docId + 1);
+    }
+
+    @Override
+    public int advance(int target) {
+        for (int candidate = target; candidate < order.getDocCount(); candidate++) {
+            if (advanceExact(candidate)) {
+                return candidate;
+            }
+        }
+        docId = NO_MORE_DOCS;
+        return docId;
+    }
+
+    @Override
+    public long cost() {
+        return column.docCount();
+    }
+}

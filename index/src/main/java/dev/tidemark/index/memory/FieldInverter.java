@@ -1,0 +1,93 @@
+package dev.tidemark.index.memory;
+
+import java.io.IOException;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.document.InvertableType;
+import org.apache.lucene.index.FieldInvertState;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.Version;
+
+/**
+ * Adds the values that one document has in one field to an inverted index. It computes the same positions and norm as
+ * {@code IndexWriter} and rejects the same tokens, because a backfill indexes the same documents with that class.
+ */
+final class FieldInverter {
+    private final InvertedIndex index;
+    private final int docId;
+    private int position = -1;
+    private int lastPosition;
+    private int offset;
+    private int lastStartOffset;
+    private int length;
+    private int overlapCount;
+    private int uniqueTermCount;
+
+    FieldInverter(InvertedIndex index, int docId) {
+        this.index = index;
+        this.docId = docId;
+    }
+
+    void invertValue(IndexableField field, Analyzer analyzer) throws IOException {
+        if (field.invertableType() == InvertableType.BINARY) {
+            position++;
+            // IndexWriter counts an untokenized value twice.
+            length++;
+            addToken(field, field.binaryValue());
+            return;
+        }
+        try (TokenStream tokens = field.tokenStream(analyzer, null)) {
+            TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
+            PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
+            OffsetAttribute offsets = tokens.addAttribute(OffsetAttribute.class);
+            tokens.reset();
+            while (tokens.incrementToken()) {
+                position += increment.getPositionIncrement();
+                overlapCount += increment.getPositionIncrement() == 0 ? 1 : 0;
+                int startOffset = offset + offsets.startOffset();
+                if (position < lastPosition || position > IndexWriter.MAX_POSITION || startOffset < lastStartOffset) {
+                    throw new IllegalArgumentException("field [" + field.name()
+                            + "] has a token out of order, at position " + position + " and offset " + startOffset);
+                }
+                lastPosition = position;
+                lastStartOffset = startOffset;
+                addToken(field, term.getBytesRef());
+            }
+            tokens.end();
+            position += increment.getPositionIncrement() + analyzer.getPositionIncrementGap(field.name());
+            offset += offsets.endOffset() + analyzer.getOffsetGap(field.name());
+        }
+    }
+
+    long computeNorm(String fieldName, IndexOptions options) {
+        return length == 0
+                ? 0
+                : IndexSearcher.getDefaultSimilarity()
+                        .computeNorm(new FieldInvertState(
+                                Version.LATEST.major,
+                                fieldName,
+                                options,
+                                position,
+                                length,
+                                overlapCount,
+                                offset,
+                                0,
+                                uniqueTermCount));
+    }
+
+    private void addToken(IndexableField field, BytesRef term) {
+        if (term.length > IndexWriter.MAX_TERM_LENGTH) {
+            throw new IllegalArgumentException(
+                    "field [" + field.name() + "] contains an immense term of " + term.length + " bytes");
+        }
+        length++;
+        uniqueTermCount += index.addOccurrence(term, docId, position) ? 1 : 0;
+    }
+}

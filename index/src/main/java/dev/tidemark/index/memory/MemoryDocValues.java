@@ -1,0 +1,222 @@
+package dev.tidemark.index.memory;
+
+import java.util.Arrays;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+
+/** Adapts a {@link ColumnCursor} to each of Lucene's doc-values classes, which share no base class that it can extend. */
+final class MemoryDocValues {
+    private MemoryDocValues() {}
+
+    static final class Numeric extends NumericDocValues {
+        private final ColumnCursor cursor;
+
+        Numeric(ColumnCursor cursor) {
+            this.cursor = cursor;
+        }
+
+        @Override
+        public long longValue() {
+            return cursor.getValue(0);
+        }
+
+        @Override
+        public boolean advanceExact(int target) {
+            return cursor.advanceExact(target);
+        }
+
+        @Override
+        public int docID() {
+            return cursor.docID();
+        }
+
+        @Override
+        public int nextDoc() {
+            return advance(docID() + 1);
+        }
+
+        @Override
+        public int advance(int target) {
+            return cursor.advance(target);
+        }
+
+        @Override
+        public long cost() {
+            return cursor.cost();
+        }
+    }
+
+    static final class Binary extends BinaryDocValues {
+        private final ColumnCursor cursor;
+        private final BytesRef value;
+
+        Binary(ColumnCursor cursor, byte[] bytes) {
+            this.cursor = cursor;
+            value = new BytesRef(bytes);
+        }
+
+        @Override
+        public BytesRef binaryValue() {
+            value.offset = (int) (cursor.getValue(0) >>> Integer.SIZE);
+            value.length = (int) cursor.getValue(0);
+            return value;
+        }
+
+        @Override
+        public boolean advanceExact(int target) {
+            return cursor.advanceExact(target);
+        }
+
+        @Override
+        public int docID() {
+            return cursor.docID();
+        }
+
+        @Override
+        public int nextDoc() {
+            return advance(docID() + 1);
+        }
+
+        @Override
+        public int advance(int target) {
+            return cursor.advance(target);
+        }
+
+        @Override
+        public long cost() {
+            return cursor.cost();
+        }
+    }
+
+    static final class SortedNumeric extends SortedNumericDocValues {
+        private final ColumnCursor cursor;
+
+        SortedNumeric(ColumnCursor cursor) {
+            this.cursor = cursor;
+        }
+
+        @Override
+        public int docValueCount() {
+            return cursor.getValueCount();
+        }
+
+        @Override
+        public long nextValue() {
+            return cursor.readNextSortedValue();
+        }
+
+        @Override
+        public boolean advanceExact(int target) {
+            return cursor.advanceExact(target);
+        }
+
+        @Override
+        public int docID() {
+            return cursor.docID();
+        }
+
+        @Override
+        public int nextDoc() {
+            return advance(docID() + 1);
+        }
+
+        @Override
+        public int advance(int target) {
+            return cursor.advance(target);
+        }
+
+        @Override
+        public long cost() {
+            return cursor.cost();
+        }
+    }
+
+    static final class SortedSet extends SortedSetDocValues {
+        private final ColumnCursor cursor;
+        private final TermTable.View terms;
+        private final BytesRef term = new BytesRef();
+        private int[] ordinals = new int[1];
+        private int ordinalCount;
+        private int readCount;
+
+        SortedSet(ColumnCursor cursor, TermTable.View terms) {
+            this.cursor = cursor;
+            this.terms = terms;
+        }
+
+        @Override
+        public int docValueCount() {
+            return ordinalCount;
+        }
+
+        @Override
+        public long nextOrd() {
+            return ordinals[readCount++];
+        }
+
+        @Override
+        public BytesRef lookupOrd(long ordinal) {
+            return terms.getTerm(terms.getSortedIds()[(int) ordinal], term);
+        }
+
+        @Override
+        public long getValueCount() {
+            return terms.getTermCount();
+        }
+
+        @Override
+        public boolean advanceExact(int target) {
+            if (!cursor.advanceExact(target)) {
+                return false;
+            }
+            readOrdinals();
+            return true;
+        }
+
+        @Override
+        public int docID() {
+            return cursor.docID();
+        }
+
+        @Override
+        public int nextDoc() {
+            return advance(docID() + 1);
+        }
+
+        @Override
+        public int advance(int target) {
+            if (cursor.advance(target) != NO_MORE_DOCS) {
+                readOrdinals();
+            }
+            return cursor.docID();
+        }
+
+        @Override
+        public long cost() {
+            return cursor.cost();
+        }
+
+        private void readOrdinals() {
+            int valueCount = cursor.getValueCount();
+            int[] ordinalsByTermId = terms.getOrdinals();
+            ordinals = ArrayUtil.growNoCopy(ordinals, valueCount);
+            for (int index = 0; index < valueCount; index++) {
+                ordinals[index] = ordinalsByTermId[(int) cursor.getValue(index)];
+            }
+            if (valueCount > 1) {
+                Arrays.sort(ordinals, 0, valueCount);
+            }
+            ordinalCount = 1;
+            for (int index = 1; index < valueCount; index++) {
+                if (ordinals[index] != ordinals[ordinalCount - 1]) {
+                    ordinals[ordinalCount++] = ordinals[index];
+                }
+            }
+            readCount = 0;
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.tidemark.index.memory;
+
+import java.util.Arrays;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over the result of {@link InvertedIndex.View#readOccurrences}. */
+final class MemoryPostings extends PostingsEnum {
+    private final long[] occurrences;
+    private int docId = -1;
+    private int startIndex;
+    private int endIndex;
+    private int positionIndex;
+
+    MemoryPostings(long[] occurrences) {
+        this.occurrences = occurrences;
+    }
+
+    @Override
+    public int docID() {
+        return docId;
+    }
+
+    @Override
+    public int nextDoc() {
+        startIndex = endIndex;
+        positionIndex = endIndex;
+        docId = getDocId(startIndex);
+        while (endIndex < occurrences.length && getDocId(endIndex) == docId) {
+            endIndex++;
+        }
+        return docId;
+    }
+
+    @Override
+    public int advance(int target) {
+        if (getDocId(endIndex) < target) {
+            // No occurrence has the position -1, so the search misses just before the first one of the target.
+            long key = ((long) target << Integer.SIZE) - 1;
+            endIndex = -Arrays.binarySearch(occurrences, endIndex, occurrences.length, key) - 1;
+        }
+        return nextDoc();
+    }
+
+    @Override
+    public long cost() {
+        return occurrences.length;
+    }
+
+    @Override
+    public int freq() {
+        return endIndex - startIndex;
+    }
+
+    @Override
+    public int nextPosition() {
+        return (int) occurrences[positionIndex++];
+    }
+
+    @Override
+    public int startOffset() {
+        return -1;
+    }
+
+    @Override
+    public int endOffset() {
+        return -1;
+    }
+
+    @Override
+    public @Nullable BytesRef getPayload() {
+        return null;
+    }
+
+    private int getDocId(int index) {
+        return index < occurrences.length ? (int) (occurrences[index] >>> Integer.SIZE) : NO_MORE_DOCS;
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tidemark.index.memory;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * An append-only Lucene segment on the heap, which is searchable without a flush. Opening a reader copies no document:
+ * it notes the length of each array, and later documents only append. See journal/memory-segment.md.
+ *
+ * <p>One thread at a time uses the segment. Its readers are thread-safe, and run beside that thread without locks.
+ */
+public final class MemorySegment {
+    private final Analyzer analyzer;
+    private final ArrayAllocator allocator = new ArrayAllocator();
+    private final Map<String, MemoryField> fields = new LinkedHashMap<>();
+    private final List<MemoryField> documentFields = new ArrayList<>();
+    private int docCount;
+
+    public MemorySegment(Analyzer analyzer) {
+        this.analyzer = analyzer;
+    }
+
+    /** Returns the next doc id. */
+    public int getDocCount() {
+        return docCount;
+    }
+
+    public long getAllocatedBytes() {
+        return allocator.getAllocatedBytes();
+    }
+
+    /** Uses the next doc id also if it throws; the caller must then treat that id as deleted. */
+    public void addDocument(List<IndexableField> document) throws IOException {
+        int docId = docCount++;
+        try {
+            for (IndexableField value : document) {
+                MemoryField field = fields.computeIfAbsent(value.name(), name -> new MemoryField(name, allocator));
+                documentFields.add(field);
+                field.addValue(docId, value, analyzer);
+            }
+        } finally {
+            documentFields.forEach(field -> field.finishDocument(docId));
+            documentFields.clear();
+        }
+    }
+
+    /** Returns the highest doc id that has {@code term} in the field, or -1. */
+    public int findLastDocId(String fieldName, BytesRef term) {
+        MemoryField field = fields.get(fieldName);
+        return field == null ? -1 : field.findLastDocId(term);
+    }
+
+    /** Returns the documents added so far, in order of arrival. The reader holds only heap, and need not be closed. */
+    public MemoryReader openReader() {
+        Map<String, MemoryField.View> views = new LinkedHashMap<>();
+        fields.forEach((name, field) -> views.put(name, field.createView(views.size())));
+        return new MemoryReader(views, DocumentOrder.createArrivalOrder(docCount));
+    }
+}

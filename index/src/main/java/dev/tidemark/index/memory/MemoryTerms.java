@@ -1,0 +1,182 @@
+package dev.tidemark.index.memory;
+
+import org.apache.lucene.index.BaseTermsEnum;
+import org.apache.lucene.index.ImpactsEnum;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SlowImpactsEnum;
+import org.apache.lucene.index.TermState;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** The terms and postings of one field. An exact lookup uses the hash table; only other uses sort the terms. */
+final class MemoryTerms extends Terms {
+    private final InvertedIndex.View index;
+    private final IndexOptions options;
+    private final DocumentOrder order;
+
+    MemoryTerms(InvertedIndex.View index, IndexOptions options, DocumentOrder order) {
+        this.index = index;
+        this.options = options;
+        this.order = order;
+    }
+
+    @Override
+    public TermsEnum iterator() {
+        return new MemoryTermsEnum();
+    }
+
+    @Override
+    public long size() {
+        return index.terms().getTermCount();
+    }
+
+    @Override
+    public long getSumTotalTermFreq() {
+        return index.getOccurrenceCount();
+    }
+
+    @Override
+    public long getSumDocFreq() {
+        return index.postingCount();
+    }
+
+    @Override
+    public int getDocCount() {
+        return index.docCount();
+    }
+
+    @Override
+    public boolean hasFreqs() {
+        return options != IndexOptions.DOCS;
+    }
+
+    @Override
+    public boolean hasOffsets() {
+        return false;
+    }
+
+    @Override
+    public boolean hasPositions() {
+        return options == IndexOptions.DOCS_AND_FREQS_AND_POSITIONS;
+    }
+
+    @Override
+    public boolean hasPayloads() {
+        return false;
+    }
+
+    /** Lets a query read a term's list once for both its statistics and its postings. */
+    private static final class OccurrenceState extends TermState {
+        int termId;
+        long @Nullable [] occurrences;
+
+        @Override
+        public void copyFrom(TermState other) {
+            termId = ((OccurrenceState) other).termId;
+            occurrences = ((OccurrenceState) other).occurrences;
+        }
+    }
+
+    private final class MemoryTermsEnum extends BaseTermsEnum {
+        private final TermTable.View terms = index.terms();
+        private final BytesRef term = new BytesRef();
+        private int termId = TermTable.ABSENT;
+        private long @Nullable [] occurrences;
+
+        @Override
+        public boolean seekExact(BytesRef target) {
+            termId = terms.findTermId(target);
+            occurrences = null;
+            return termId != TermTable.ABSENT;
+        }
+
+        @Override
+        public void seekExact(BytesRef target, TermState state) {
+            termId = ((OccurrenceState) state).termId;
+            occurrences = ((OccurrenceState) state).occurrences;
+        }
+
+        @Override
+        public void seekExact(long ordinal) {
+            termId = terms.getSortedIds()[(int) ordinal];
+            occurrences = null;
+        }
+
+        @Override
+        public SeekStatus seekCeil(BytesRef target) {
+            int ordinal = terms.findCeilingIndex(terms.getSortedIds(), 0, target);
+            if (ordinal == terms.getTermCount()) {
+                return SeekStatus.END;
+            }
+            seekExact(ordinal);
+            return term().equals(target) ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
+        }
+
+        @Override
+        public @Nullable BytesRef next() {
+            long ordinal = ord() + 1;
+            if (ordinal == terms.getTermCount()) {
+                return null;
+            }
+            seekExact(ordinal);
+            return term();
+        }
+
+        @Override
+        public BytesRef term() {
+            return terms.getTerm(termId, term);
+        }
+
+        @Override
+        public long ord() {
+            return termId == TermTable.ABSENT ? -1 : terms.getOrdinals()[termId];
+        }
+
+        @Override
+        public TermState termState() {
+            OccurrenceState state = new OccurrenceState();
+            state.termId = termId;
+            state.occurrences = getOccurrences();
+            return state;
+        }
+
+        @Override
+        public int docFreq() {
+            if (!hasFreqs()) {
+                return getOccurrences().length;
+            }
+            MemoryPostings postings = new MemoryPostings(getOccurrences());
+            int docCount = 0;
+            while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+                docCount++;
+            }
+            return docCount;
+        }
+
+        @Override
+        public long totalTermFreq() {
+            return getOccurrences().length;
+        }
+
+        @Override
+        public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
+            return new MemoryPostings(getOccurrences());
+        }
+
+        @Override
+        public ImpactsEnum impacts(int flags) {
+            return new SlowImpactsEnum(postings(null, flags));
+        }
+
+        private long[] getOccurrences() {
+            if (occurrences == null) {
+                occurrences = index.readOccurrences(termId, order);
+            }
+            return occurrences;
+        }
+    }
+}

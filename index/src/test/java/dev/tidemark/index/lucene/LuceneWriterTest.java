@@ -1,0 +1,172 @@
+package dev.tidemark.index.lucene;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.index.memory.RandomDocuments;
+import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.ShardState;
+import dev.tidemark.index.store.ShardStorage;
+import dev.tidemark.index.store.Snapshot;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import org.apache.lucene.index.CheckIndex;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FSDirectory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LuceneWriterTest {
+    private static final ShardId SHARD = new ShardId(RandomDocuments.INDEX_ID, 1, 0);
+    private static final int ID_COUNT = 1500;
+
+    /** A flush every hundred documents or so, so that flushes and merges overlap most ticks. */
+    private static final long BUFFER_BYTES = 400 << 10;
+
+    private record ExpectedSnapshot(Snapshot snapshot, Map<String, Long> seqNos) {}
+
+    private final Random random = new Random(1);
+    private final RandomDocuments generator = new RandomDocuments(random);
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private Map<String, Long> seqNos = new HashMap<>();
+    private long seqNo;
+
+    @TempDir
+    private Path path;
+
+    private ShardStorage storage;
+
+    @BeforeEach
+    void openStorage() throws IOException {
+        storage = new LuceneNodeStorage(path, IndexMetrics.registerMeters(new SimpleMeterRegistry()))
+                .openShard(SHARD, RandomDocuments.LAYOUT, failures::add);
+        storage.loadCommits();
+    }
+
+    @AfterEach
+    void closeStorage() {
+        storage.close();
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void snapshotsAndCommitsAreExactThroughFlushesMergesAndRestarts() throws IOException {
+        Commit commit = null;
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            ArrayDeque<ExpectedSnapshot> held = new ArrayDeque<>();
+            try (LuceneWriter writer = (LuceneWriter) storage.openWriter(commit)) {
+                writer.setBufferBytes(BUFFER_BYTES);
+                for (int tick = 0; tick < 100; tick++) {
+                    applyRandomRecords(writer, tick % 40 != 20);
+                    held.add(new ExpectedSnapshot(writer.openSnapshot(), Map.copyOf(seqNos)));
+                    if (held.size() > 5) {
+                        assertAndClose(held.remove());
+                    }
+                }
+            }
+            ExpectedSnapshot oldest = held.getFirst();
+            commit = writeCommit(oldest.snapshot());
+            for (ExpectedSnapshot expected : held) {
+                assertAndClose(expected);
+            }
+            assertAndClose(new ExpectedSnapshot(storage.openSnapshot(commit), oldest.seqNos()));
+            try (Directory directory = FSDirectory.open(getCommitPath(commit));
+                    CheckIndex checker = new CheckIndex(directory)) {
+                checker.setLevel(CheckIndex.Level.MIN_LEVEL_FOR_SLOW_CHECKS);
+                assertThat(checker.checkIndex().clean).isTrue();
+            }
+            seqNos = new HashMap<>(oldest.seqNos());
+        }
+        try (var children = Files.list(path.resolve(SHARD.toString()))) {
+            assertThat(children.map(child -> child.getFileName().toString()))
+                    .allMatch(name -> name.startsWith("commit-"));
+        }
+    }
+
+    @Test
+    void commitWithDamagedBufferedRecordsIsDiscarded() throws IOException {
+        try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
+            applyRandomRecords(writer, true);
+            try (Snapshot snapshot = writer.openSnapshot()) {
+                Commit intact = writeCommit(snapshot);
+                Files.delete(getCommitPath(writeCommit(snapshot)).resolve(BufferedRecordFile.NAME));
+                Path file = getCommitPath(writeCommit(snapshot)).resolve(BufferedRecordFile.NAME);
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(file, bytes);
+                assertThat(storage.loadCommits()).containsExactly(intact);
+            }
+        }
+    }
+
+    @Test
+    void liveDocumentThatCannotBeIndexedReplacesItsOldVersionUnindexed() throws IOException {
+        try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
+            writer.applyLiveRecord(generator.createPut(1, "a"));
+            byte[] source = "{\"number\": \"many\"}".getBytes(StandardCharsets.UTF_8);
+            writer.applyLiveRecord(new DocumentRecord.Put(2, SHARD.indexId(), "a", 2, source));
+            assertThat(writer.getUnindexedDocumentError()).contains("document [a]");
+            assertAndClose(new ExpectedSnapshot(writer.openSnapshot(), Map.of("a", 2L)));
+        }
+    }
+
+    private void applyRandomRecords(LuceneWriter writer, boolean live) throws IOException {
+        for (int remainingCount = 1 + random.nextInt(60); remainingCount > 0; remainingCount--) {
+            String id = "id-" + random.nextInt(1 + random.nextInt(ID_COUNT));
+            DocumentRecord record;
+            if (random.nextInt(5) == 0) {
+                record = new DocumentRecord.Delete(++seqNo, SHARD.indexId(), id, seqNo);
+                seqNos.remove(id);
+            } else {
+                record = generator.createPut(++seqNo, id);
+                seqNos.put(id, seqNo);
+            }
+            if (live) {
+                writer.applyLiveRecord(record);
+            } else {
+                writer.applyRecord(record, false);
+            }
+        }
+    }
+
+    private Commit writeCommit(Snapshot snapshot) throws IOException {
+        return storage.writeCommit(snapshot, new ShardState(new Tick(seqNo, 1, 0), History.EMPTY, 0, null, null), null);
+    }
+
+    private Path getCommitPath(Commit commit) {
+        return path.resolve(SHARD.toString()).resolve("commit-" + commit.id());
+    }
+
+    private void assertAndClose(ExpectedSnapshot expected) throws IOException {
+        try (LuceneSnapshot snapshot = (LuceneSnapshot) expected.snapshot()) {
+            // A second live document of an id makes the collector throw.
+            assertThat(snapshot.scanRange(HashRange.ofShard(0, 1), Integer.MAX_VALUE).documents().stream()
+                            .collect(Collectors.toMap(DocumentRecord::id, DocumentRecord::seqNo)))
+                    .isEqualTo(expected.seqNos());
+            assertThat(snapshot.getDocumentCount()).isEqualTo(expected.seqNos().size());
+            String id = "id-" + random.nextInt(ID_COUNT);
+            DocumentRecord.Put found =
+                    StoredDocuments.findDocument(snapshot.getSearcher().getIndexReader(), SHARD.indexId(), id);
+            assertThat(found == null ? null : found.seqNo())
+                    .isEqualTo(expected.seqNos().get(id));
+        }
+    }
+}
