@@ -21,6 +21,7 @@ import org.apache.lucene.util.Version;
  */
 final class FieldInverter {
     private final InvertedIndex index;
+    private final TokenBatch batch;
     private final int docId;
     private int position = -1;
     private int lastPosition;
@@ -30,12 +31,21 @@ final class FieldInverter {
     private int overlapCount;
     private int uniqueTermCount;
 
-    FieldInverter(InvertedIndex index, int docId) {
+    FieldInverter(InvertedIndex index, TokenBatch batch, int docId) {
+        this.batch = batch;
         this.index = index;
         this.docId = docId;
     }
 
     void invertValue(IndexableField field, Analyzer analyzer) throws IOException {
+        try {
+            readTokens(field, analyzer);
+        } finally {
+            flushBatch();
+        }
+    }
+
+    private void readTokens(IndexableField field, Analyzer analyzer) throws IOException {
         if (field.invertableType() == InvertableType.BINARY) {
             position++;
             // IndexWriter counts an untokenized value twice.
@@ -88,6 +98,14 @@ final class FieldInverter {
                     "field [" + field.name() + "] contains an immense term of " + term.length + " bytes");
         }
         length++;
-        uniqueTermCount += index.addOccurrence(term, docId, position) ? 1 : 0;
+        batch.addToken(term, position);
+        if (batch.isFull()) {
+            flushBatch();
+        }
+    }
+
+    private void flushBatch() {
+        uniqueTermCount += index.addOccurrences(batch, docId);
+        batch.clearTokens();
     }
 }

@@ -1,8 +1,9 @@
 package dev.tidemark.index.memory;
 
 import java.util.Arrays;
-import org.apache.lucene.util.ArrayUtil;
+import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.LongsRef;
 
 /**
  * The terms of one field, each with a linked list of its occurrences in document order. One thread adds occurrences
@@ -35,31 +36,39 @@ final class InvertedIndex {
         terms = new TermTable(allocator);
     }
 
-    /** Returns whether this is the term's first occurrence in the document. */
-    boolean addOccurrence(BytesRef term, int docId, int position) {
-        if (docId != currentDocId) {
+    /** Adds the tokens of {@code batch} to {@code docId}, and returns how many terms are new to that document. */
+    int addOccurrences(TokenBatch batch, int docId) {
+        if (docId != currentDocId && batch.count > 0) {
             currentDocId = docId;
             documentStartIndex = endIndex;
             docCount++;
         }
-        int listIndex = terms.addTerm(term) * 2;
-        lists = allocator.ensureLength(lists, listIndex + 2);
-        int lastIndex = lists[listIndex + 1];
-        boolean first = lastIndex < documentStartIndex;
-        if (first || hasFrequencies) {
-            occurrences = allocator.ensureLength(occurrences, endIndex + OCCURRENCE_LENGTH);
-            occurrences[endIndex + DOC_ID] = docId;
-            occurrences[endIndex + POSITION] = position;
-            if (lastIndex == 0) {
-                lists[listIndex] = endIndex;
-            } else {
-                occurrences[lastIndex + NEXT] = endIndex;
-            }
-            lists[listIndex + 1] = endIndex;
-            endIndex += OCCURRENCE_LENGTH;
+        terms.addTerms(batch);
+        lists = allocator.ensureLength(lists, terms.getTermCount() * 2);
+        occurrences = allocator.ensureLength(occurrences, endIndex + batch.count * OCCURRENCE_LENGTH);
+        for (int token = 0; token < batch.count; token++) {
+            batch.prefetchSum += lists[batch.termIds[token] * 2];
         }
-        postingCount += first ? 1 : 0;
-        return first;
+        int newTermCount = 0;
+        for (int token = 0; token < batch.count; token++) {
+            int listIndex = batch.termIds[token] * 2;
+            int lastIndex = lists[listIndex + 1];
+            boolean first = lastIndex < documentStartIndex;
+            newTermCount += first ? 1 : 0;
+            if (first || hasFrequencies) {
+                occurrences[endIndex + DOC_ID] = docId;
+                occurrences[endIndex + POSITION] = batch.positions[token];
+                if (lastIndex == 0) {
+                    lists[listIndex] = endIndex;
+                } else {
+                    occurrences[lastIndex + NEXT] = endIndex;
+                }
+                lists[listIndex + 1] = endIndex;
+                endIndex += OCCURRENCE_LENGTH;
+            }
+        }
+        postingCount += newTermCount;
+        return newTermCount;
     }
 
     /** Returns the highest doc id with {@code term}, or -1. */
@@ -72,31 +81,68 @@ final class InvertedIndex {
         return new View(terms.createView(), lists, occurrences, endIndex, docCount, postingCount);
     }
 
+    /** Returns an occurrence as one long, so that numeric order is that of doc ids and then of positions. */
+    private static long encodeOccurrence(int docId, int position) {
+        return (long) docId << Integer.SIZE | position;
+    }
+
     /** The index at one moment. Thread-safe. */
     @SuppressWarnings("ArrayRecordComponent")
     record View(TermTable.View terms, int[] lists, int[] occurrences, int endIndex, int docCount, long postingCount) {
-        long getOccurrenceCount() {
+        int getOccurrenceCount() {
             return endIndex / OCCURRENCE_LENGTH - 1;
         }
 
-        /** Returns the occurrences of a term, ascending, each with the doc id in the high half and the position below. */
-        long[] readOccurrences(int termId, DocumentOrder order) {
+        /** Returns the encoded occurrences of a term, ascending. */
+        LongsRef readOccurrences(int termId) {
             long[] result = new long[4];
             int count = 0;
             // A link changes once, from 0 to at least endIndex, so a racing read ends the list either way.
             for (int index = lists[termId * 2]; index != 0 && index < endIndex; index = occurrences[index + NEXT]) {
+                if (count == result.length) {
+                    result = Arrays.copyOf(result, count * 4);
+                }
+                result[count++] = encodeOccurrence(occurrences[index + DOC_ID], occurrences[index + POSITION]);
+            }
+            return new LongsRef(result, 0, count);
+        }
+
+        /**
+         * Returns a replacement for {@link #readOccurrences} with the doc ids of {@code order}. It distributes all
+         * occurrences by a counting sort, whose cache misses overlap; those of following a list do not.
+         */
+        IntFunction<LongsRef> sortOccurrences(DocumentOrder order) {
+            int[] termIds = new int[endIndex / OCCURRENCE_LENGTH];
+            for (int termId = 0; termId < terms.getTermCount(); termId++) {
+                termIds[lists[termId * 2] / OCCURRENCE_LENGTH] = termId;
+            }
+            int[] documentStarts = new int[order.getDocCount()];
+            int[] termStarts = new int[terms.getTermCount() + 1];
+            for (int index = OCCURRENCE_LENGTH; index < endIndex; index += OCCURRENCE_LENGTH) {
+                int termId = termIds[index / OCCURRENCE_LENGTH];
+                int nextIndex = occurrences[index + NEXT];
+                termIds[nextIndex < endIndex ? nextIndex / OCCURRENCE_LENGTH : 0] = termId;
                 int docId = order.getReaderDocId(occurrences[index + DOC_ID]);
                 if (docId >= 0) {
-                    if (count == result.length) {
-                        result = Arrays.copyOf(result, count * 4);
-                    }
-                    result[count++] = (long) docId << Integer.SIZE | occurrences[index + POSITION];
+                    termStarts[termId + 1]++;
+                    documentStarts[docId] = documentStarts[docId] == 0 ? index : documentStarts[docId];
                 }
             }
-            if (order.isSorted()) {
-                Arrays.sort(result, 0, count);
+            for (int termId = 0; termId < terms.getTermCount(); termId++) {
+                termStarts[termId + 1] += termStarts[termId];
             }
-            return ArrayUtil.copyOfSubArray(result, 0, count);
+            long[] sorted = new long[termStarts[terms.getTermCount()]];
+            int[] termEnds = termStarts.clone();
+            for (int docId = 0; docId < documentStarts.length; docId++) {
+                int segmentDocId = order.getSegmentDocId(docId);
+                for (int index = documentStarts[docId];
+                        index != 0 && index < endIndex && occurrences[index + DOC_ID] == segmentDocId;
+                        index += OCCURRENCE_LENGTH) {
+                    sorted[termEnds[termIds[index / OCCURRENCE_LENGTH]]++] =
+                            encodeOccurrence(docId, occurrences[index + POSITION]);
+                }
+            }
+            return termId -> new LongsRef(sorted, termStarts[termId], termEnds[termId] - termStarts[termId]);
         }
     }
 }

@@ -50,7 +50,7 @@ final class MemoryField {
         Arrays.fill(minimumPoint, (byte) 0xff);
     }
 
-    void addValue(int docId, IndexableField field, Analyzer analyzer) throws IOException {
+    void addValue(int docId, IndexableField field, Analyzer analyzer, TokenBatch batch) throws IOException {
         IndexableFieldType type = field.fieldType();
         if (type.docValuesType() != DocValuesType.NONE) {
             docValuesType = type.docValuesType();
@@ -68,7 +68,7 @@ final class MemoryField {
                 postings = new InvertedIndex(allocator, indexOptions != IndexOptions.DOCS);
             }
             if (inverter == null) {
-                inverter = new FieldInverter(postings, docId);
+                inverter = new FieldInverter(postings, batch, docId);
             }
             inverter.invertValue(field, analyzer);
         }
@@ -140,7 +140,7 @@ final class MemoryField {
         if (point.length != Long.BYTES) {
             throw new IllegalArgumentException("field [" + name + "] has a point of " + point.length + " bytes, not 8");
         }
-        points.addValue(docId, (long) BitUtil.VH_BE_LONG.get(point.bytes, point.offset));
+        points.addValue(docId, (long) BitUtil.VH_LE_LONG.get(point.bytes, point.offset));
         int width = Long.BYTES / dimensionCount;
         for (int start = 0; start < Long.BYTES; start += width) {
             int offset = point.offset + start;

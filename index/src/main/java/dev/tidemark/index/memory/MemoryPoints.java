@@ -115,7 +115,7 @@ final class MemoryPoints extends PointValues {
             ColumnCursor cursor = new ColumnCursor(column, order);
             while (cursor.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
                 for (int index = 0; index < cursor.getValueCount(); index++) {
-                    BitUtil.VH_BE_LONG.set(point, 0, cursor.getValue(index));
+                    BitUtil.VH_LE_LONG.set(point, 0, cursor.getValue(index));
                     visitor.visit(cursor.docID(), point);
                 }
             }

@@ -3,18 +3,24 @@ package dev.tidemark.index.memory;
 import java.util.Arrays;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over the result of {@link InvertedIndex.View#readOccurrences}. */
 final class MemoryPostings extends PostingsEnum {
     private final long[] occurrences;
+    private final int listEndIndex;
+    private final int cost;
     private int docId = -1;
     private int startIndex;
     private int endIndex;
     private int positionIndex;
 
-    MemoryPostings(long[] occurrences) {
-        this.occurrences = occurrences;
+    MemoryPostings(LongsRef list) {
+        occurrences = list.longs;
+        endIndex = list.offset;
+        listEndIndex = list.offset + list.length;
+        cost = list.length;
     }
 
     @Override
@@ -27,7 +33,7 @@ final class MemoryPostings extends PostingsEnum {
         startIndex = endIndex;
         positionIndex = endIndex;
         docId = getDocId(startIndex);
-        while (endIndex < occurrences.length && getDocId(endIndex) == docId) {
+        while (endIndex < listEndIndex && getDocId(endIndex) == docId) {
             endIndex++;
         }
         return docId;
@@ -38,14 +44,14 @@ final class MemoryPostings extends PostingsEnum {
         if (getDocId(endIndex) < target) {
             // No occurrence has the position -1, so the search misses just before the first one of the target.
             long key = ((long) target << Integer.SIZE) - 1;
-            endIndex = -Arrays.binarySearch(occurrences, endIndex, occurrences.length, key) - 1;
+            endIndex = -Arrays.binarySearch(occurrences, endIndex, listEndIndex, key) - 1;
         }
         return nextDoc();
     }
 
     @Override
     public long cost() {
-        return occurrences.length;
+        return cost;
     }
 
     @Override
@@ -74,6 +80,6 @@ final class MemoryPostings extends PostingsEnum {
     }
 
     private int getDocId(int index) {
-        return index < occurrences.length ? (int) (occurrences[index] >>> Integer.SIZE) : NO_MORE_DOCS;
+        return index < listEndIndex ? (int) (occurrences[index] >>> Integer.SIZE) : NO_MORE_DOCS;
     }
 }

@@ -20,6 +20,7 @@ public final class MemorySegment {
     private final ArrayAllocator allocator = new ArrayAllocator();
     private final Map<String, MemoryField> fields = new LinkedHashMap<>();
     private final List<MemoryField> documentFields = new ArrayList<>();
+    private final TokenBatch batch = new TokenBatch();
     private int docCount;
 
     public MemorySegment(Analyzer analyzer) {
@@ -42,7 +43,7 @@ public final class MemorySegment {
             for (IndexableField value : document) {
                 MemoryField field = fields.computeIfAbsent(value.name(), name -> new MemoryField(name, allocator));
                 documentFields.add(field);
-                field.addValue(docId, value, analyzer);
+                field.addValue(docId, value, analyzer, batch);
             }
         } finally {
             documentFields.forEach(field -> field.finishDocument(docId));

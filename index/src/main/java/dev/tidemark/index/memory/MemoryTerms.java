@@ -1,5 +1,6 @@
 package dev.tidemark.index.memory;
 
+import java.util.function.IntFunction;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.IndexOptions;
@@ -10,6 +11,7 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
 /** The terms and postings of one field. An exact lookup uses the hash table; only other uses sort the terms. */
@@ -72,7 +74,9 @@ final class MemoryTerms extends Terms {
     /** Lets a query read a term's list once for both its statistics and its postings. */
     private static final class OccurrenceState extends TermState {
         int termId;
-        long @Nullable [] occurrences;
+
+        @Nullable
+        LongsRef occurrences;
 
         @Override
         public void copyFrom(TermState other) {
@@ -84,8 +88,14 @@ final class MemoryTerms extends Terms {
     private final class MemoryTermsEnum extends BaseTermsEnum {
         private final TermTable.View terms = index.terms();
         private final BytesRef term = new BytesRef();
+        private final IntFunction<LongsRef> occurrenceReader =
+                order.isSorted() ? index.sortOccurrences(order) : index::readOccurrences;
         private int termId = TermTable.ABSENT;
-        private long @Nullable [] occurrences;
+
+        /** The ordinal of the last term that was reached by its ordinal. */
+        private int lastOrdinal = -1;
+
+        private @Nullable LongsRef occurrences;
 
         @Override
         public boolean seekExact(BytesRef target) {
@@ -102,7 +112,8 @@ final class MemoryTerms extends Terms {
 
         @Override
         public void seekExact(long ordinal) {
-            termId = terms.getSortedIds()[(int) ordinal];
+            lastOrdinal = (int) ordinal;
+            termId = terms.getSortedIds()[lastOrdinal];
             occurrences = null;
         }
 
@@ -133,7 +144,13 @@ final class MemoryTerms extends Terms {
 
         @Override
         public long ord() {
-            return termId == TermTable.ABSENT ? -1 : terms.getOrdinals()[termId];
+            if (termId == TermTable.ABSENT) {
+                return -1;
+            }
+            int[] sortedIds = terms.getSortedIds();
+            return lastOrdinal >= 0 && sortedIds[lastOrdinal] == termId
+                    ? lastOrdinal
+                    : terms.findCeilingIndex(sortedIds, 0, term());
         }
 
         @Override
@@ -172,9 +189,9 @@ final class MemoryTerms extends Terms {
             return new SlowImpactsEnum(postings(null, flags));
         }
 
-        private long[] getOccurrences() {
+        private LongsRef getOccurrences() {
             if (occurrences == null) {
-                occurrences = index.readOccurrences(termId, order);
+                occurrences = occurrenceReader.apply(termId);
             }
             return occurrences;
         }

@@ -1,6 +1,7 @@
 package dev.tidemark.index.memory;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
@@ -23,7 +24,7 @@ final class TermTable {
     private int[] slots = new int[16];
 
     private int[] offsets = new int[1];
-    private byte[] bytes = new byte[0];
+    private byte[] bytes = new byte[1];
     private int termCount;
 
     TermTable(ArrayAllocator allocator) {
@@ -35,12 +36,39 @@ final class TermTable {
     }
 
     int findTermId(BytesRef term) {
-        return slots[findSlot(slots, offsets, bytes, termCount, term)] - 1;
+        return slots[findSlot(slots, offsets, bytes, termCount, term, hashTerm(term))] - 1;
     }
 
     /** Returns the id of {@code term}, which equals the previous term count if the term is new. */
     int addTerm(BytesRef term) {
-        int slot = findSlot(slots, offsets, bytes, termCount, term);
+        return addTerm(term, hashTerm(term));
+    }
+
+    /**
+     * Sets the term ids of {@code batch}. A lookup is three dependent cache misses, so each is first taken for all tokens
+     * in a loop of its own, in which the processor overlaps them.
+     */
+    void addTerms(TokenBatch batch) {
+        int[] values = batch.termIds;
+        for (int token = 0; token < batch.count; token++) {
+            batch.hashes[token] = hashTerm(batch.getTerm(token));
+        }
+        for (int token = 0; token < batch.count; token++) {
+            values[token] = slots[batch.hashes[token] & (slots.length - 1)];
+        }
+        for (int token = 0; token < batch.count; token++) {
+            values[token] = offsets[values[token]];
+        }
+        for (int token = 0; token < batch.count; token++) {
+            batch.prefetchSum += bytes[Math.max(0, values[token] - 1)];
+        }
+        for (int token = 0; token < batch.count; token++) {
+            values[token] = addTerm(batch.getTerm(token), batch.hashes[token]);
+        }
+    }
+
+    private int addTerm(BytesRef term, int hash) {
+        int slot = findSlot(slots, offsets, bytes, termCount, term, hash);
         if (slots[slot] != 0) {
             return slots[slot] - 1;
         }
@@ -63,8 +91,10 @@ final class TermTable {
     private void growSlots() {
         int[] grown = new int[slots.length * 4];
         allocator.addBytes((long) (grown.length - slots.length) * Integer.BYTES);
+        View view = createView();
+        BytesRef term = new BytesRef();
         for (int termId = 0; termId < termCount; termId++) {
-            int slot = hashTerm(bytes, offsets[termId], offsets[termId + 1] - offsets[termId]) & (grown.length - 1);
+            int slot = hashTerm(view.getTerm(termId, term)) & (grown.length - 1);
             while (grown[slot] != 0) {
                 slot = (slot + 1) & (grown.length - 1);
             }
@@ -77,9 +107,9 @@ final class TermTable {
      * Returns the slot of {@code term}, or the first slot that was empty at {@code termCount}. A slot changes once, from
      * 0 to a value above the term count of every earlier view, so a racing read has the same result either way.
      */
-    private static int findSlot(int[] slots, int[] offsets, byte[] bytes, int termCount, BytesRef term) {
+    private static int findSlot(int[] slots, int[] offsets, byte[] bytes, int termCount, BytesRef term, int hash) {
         int mask = slots.length - 1;
-        for (int slot = hashTerm(term.bytes, term.offset, term.length) & mask; ; slot = (slot + 1) & mask) {
+        for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
             int value = slots[slot];
             if (value == 0
                     || value > termCount
@@ -95,8 +125,8 @@ final class TermTable {
         }
     }
 
-    private static int hashTerm(byte[] bytes, int offset, int length) {
-        return StringHelper.murmurhash3_x86_32(bytes, offset, length, StringHelper.GOOD_FAST_HASH_SEED);
+    private static int hashTerm(BytesRef term) {
+        return StringHelper.murmurhash3_x86_32(term, StringHelper.GOOD_FAST_HASH_SEED);
     }
 
     /** The terms at one moment. Thread-safe. */
@@ -122,7 +152,7 @@ final class TermTable {
         }
 
         int findTermId(BytesRef term) {
-            int value = slots[findSlot(slots, offsets, bytes, termCount, term)];
+            int value = slots[findSlot(slots, offsets, bytes, termCount, term, hashTerm(term))];
             return value > termCount ? ABSENT : value - 1;
         }
 
@@ -138,7 +168,7 @@ final class TermTable {
         int[] getSortedIds() {
             int[] result = sortedIds;
             if (result == null) {
-                int[] shared = sharedSortedIds.get();
+                int[] shared = Objects.requireNonNull(sharedSortedIds.get());
                 result = shared.length > termCount
                         ? Arrays.stream(shared).filter(id -> id < termCount).toArray()
                         : mergeNewTerms(shared);
