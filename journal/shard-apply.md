@@ -52,7 +52,7 @@ the same time.
 Of about 240 µs, adding the document takes 34, the refresh 90, closing old readers 4 and commits 5-7; the rest is mostly
 merges. In a profile, writing postings takes 27% of the samples in the flush and 34% in merges. A 375-document segment has
 few postings per term, so this is a cost per term, paid again at every merge level. No setting removes it. Searching
-recent documents from memory and flushing once a second would.
+recent documents from memory and flushing once a second would; [memory-segment.md](memory-segment.md) later did that.
 
 ## Not done, and why
 - **`NRTCachingDirectory`** saves about 7% of the CPU and 5 ms per refresh. It also adds a second `IndexInput` class to

@@ -1,0 +1,61 @@
+# Searching recent documents from memory
+
+## The problem
+A copy cost 320-375 µs of CPU per write on separate machines, which left no margin against other tenants
+([first-cluster-runs.md](first-cluster-runs.md)). Four fifths went to the flush at each tick and to merging its output. A
+segment of a few hundred documents has about one posting per term, so Lucene's cost per term is paid per posting, and again
+at each merge level. The flush was also on each shard's serial path, and limited a shard to 3,000 writes/s.
+
+## The roofline
+With Lucene's format, a write that is not a delete costs at least one analysis, one flush and the merges: the 145 µs of
+bulk indexing a listing. Deletes (15%) cost a lookup, and a listing that is written again before the flush is flushed
+once. That gives about 100 µs per write, whatever the tick. Only not indexing a price change could go lower.
+
+## Options
+| option | verdict |
+| --- | --- |
+| Longer ticks | They spend lag, which is the product. |
+| `NRTCachingDirectory` | 7%: the cost is the codec, not the files. |
+| A second `IndexWriter` in memory | It still flushes at each tick. |
+| Lucene's `MemoryIndex` | It holds one document. |
+| **An append-only segment that readers share with its writer** (chosen) | A tick notes array lengths. |
+
+## The design
+- Each term has a linked list of occurrences in one `int[]`. Links point forward and are written once, so a reader stops at
+  the first link past its own length, whether or not it sees that write. It needs no lock and no fence. Backward links
+  would save the writer a store, but their head changes, and a reader would have to synchronize on it.
+- Terms are sorted only for a prefix, range or facet, and then only those that are new since the last sort.
+- Deletions are bit sets over the disk segments, copied at each tick. The `IndexWriter` gets them at the next flush.
+- At 64 MB or after 10 s, a background thread passes the segment to `addIndexes`, in index order and without its deleted
+  documents. Each document is analysed once. Deletions that arrive meanwhile are looked up again in the new segments.
+- Any held tick must be committable, also one between two flushes. The commit stores the unflushed documents as records,
+  and opening it indexes them again. Flushing at each commit would have tied the flush to a tick that the writer has passed.
+- A backfill still writes to the `IndexWriter`, from many threads. So there are two indexing paths, and replicas must agree.
+  `MemorySegmentTest` compares every term, position, norm, doc value and point with Lucene's own segment.
+
+## Measurements
+One shard of 2.5 million listings, 375 standard writes per tick, a commit every 50 ticks, 1,200 ticks after 600 of
+warm-up, at four times real speed where the variant could. CPU is the whole process less the generator and the JIT
+compiler, on five reserved cores of a busy machine. The variants ran alternately; the machine's speed drifted by a third.
+
+| variant | CPU µs per write | of that, the apply thread | apply and open, p50 ms | p99 ms | segments |
+| --- | --- | --- | --- | --- | --- |
+| A flush at each tick (`dc10eaa`) | 219, 197, 160 | 115, 110, 86 | 44, 42, 31 | 67, 74, 56 | 26 |
+| Memory segment | 159, 98, 82 | 63, 40, 32 | 23, 14, 12 | 38, 29, 23 | 20 |
+| Also batched lookups and a counting sort | 122, 84, 107 | 42, 27, 34 | 16, 9, 12 | 27, 20, 25 | 20 |
+
+The last step lost one of three rounds. Run at the same time as its predecessor, it cost 152 against 166 µs, and 47
+against 64 on the apply thread. In the profile, batching took term lookups from 17% of the samples to 9%, and the counting
+sort took the flush's postings from 9% to 3%. Merges are now the largest part, at about 40%.
+
+## Wrong guesses
+- **"A hash lookup is 50 ns."** It was 340: three dependent cache misses, on a machine whose L3 is shared. Taking each miss
+  for a whole batch of tokens in its own loop lets the processor overlap them.
+- **"Those are TLB misses."** `-XX:+UseTransparentHugePages` gave 216 µs against 205.
+- **"A reader without deletions is the simplest input for `addIndexes`."** Without live docs, the merge copies every
+  doc-values term, also those of the omitted documents, and `CheckIndex` rejects the unused ordinals.
+
+## Not built: price changes in place
+They are half of the writes and are indexed whole. Patching the price, `_seq_no` and source over a disk segment would save
+about 50 µs per write. But `_seq_no` is the last key of the index sort, which makes ties break alike on every replica, and
+the search cache relies on immutable segments. Both would need another design, and searches are most of the cores.
