@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.lucene.document.BinaryDocValuesField;
@@ -39,20 +38,23 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code _seq_no}: numeric doc values.
  *   <li>{@code _source}: binary doc values with the format version, the document version, the id and the source, so
  *       that a hit costs one uncompressed read. A CRC-32C follows, because Lucene does not verify a file's checksum on
- *       a random read, and these bytes go to clients and into rebuilds unparsed.
+ *       a random read, and these bytes go to clients and into rebuilds unparsed. The checksum is combined with the {@code _seq_no}, so that another document's value fails it too.
  * </ul>
  */
 public final class StoredDocuments {
     public static final String ID_FIELD = "_id";
     public static final String SEQ_NO_FIELD = "_seq_no";
     private static final String SOURCE_FIELD = "_source";
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte FORMAT_VERSION = 2;
     private static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
     private final LeafReader reader;
     private @Nullable TermsEnum idTerms;
     private @Nullable NumericDocValues seqNos;
     private @Nullable BinaryDocValues sources;
+
+    /** The value of the {@code _source} field. {@code source} is valid until the next read from the segment. */
+    public record Content(String id, long version, BytesRef source) {}
 
     public StoredDocuments(LeafReader reader) {
         this.reader = reader;
@@ -68,7 +70,7 @@ public final class StoredDocuments {
                 .putInt(idLength)
                 .put(idTerm.bytes, idTerm.offset + Integer.BYTES, idLength)
                 .put(put.source());
-        stored.putInt(computeChecksum(stored.array(), 0, stored.position()));
+        stored.putInt(computeChecksum(stored.array(), 0, stored.position(), put.seqNo()));
         List<IndexableField> document = new ArrayList<>(16);
         document.add(new StringField(ID_FIELD, idTerm, Field.Store.NO));
         document.add(new NumericDocValuesField(SEQ_NO_FIELD, put.seqNo()));
@@ -146,6 +148,13 @@ public final class StoredDocuments {
 
     /** Reads documents in any order; ascending order is the fastest. */
     public Put readPut(int docId, long indexId) throws IOException {
+        long seqNo = readSeqNo(docId);
+        Content content = readContent(docId, seqNo);
+        return new Put(seqNo, indexId, content.id(), content.version(), BytesRef.deepCopyOf(content.source()).bytes);
+    }
+
+    /** Reads documents in any order. {@code seqNo} is the document's. */
+    public Content readContent(int docId, long seqNo) throws IOException {
         if (sources == null || sources.docID() > docId) {
             sources = DocValues.getBinary(reader, SOURCE_FIELD);
         }
@@ -154,21 +163,24 @@ public final class StoredDocuments {
         int contentLength = value.length - Integer.BYTES;
         if (contentLength < HEADER_BYTES
                 || stored.getInt(value.offset + contentLength)
-                        != computeChecksum(value.bytes, value.offset, contentLength)
+                        != computeChecksum(value.bytes, value.offset, contentLength, seqNo)
                 || stored.get() != FORMAT_VERSION) {
-            throw new CorruptIndexException("document " + docId + " has no valid " + SOURCE_FIELD, reader.toString());
+            throw new CorruptIndexException(
+                    "document " + docId + " has no valid " + SOURCE_FIELD + " of format version " + FORMAT_VERSION,
+                    reader.toString());
         }
         long version = stored.getLong();
         int idLength = stored.getInt();
 
         String id = new String(value.bytes, stored.position(), idLength, StandardCharsets.UTF_8);
-        byte[] source = Arrays.copyOfRange(value.bytes, stored.position() + idLength, value.offset + contentLength);
-        return new Put(readSeqNo(docId), indexId, id, version, source);
+        int sourceOffset = HEADER_BYTES + idLength;
+        return new Content(
+                id, version, new BytesRef(value.bytes, value.offset + sourceOffset, contentLength - sourceOffset));
     }
 
-    private static int computeChecksum(byte[] bytes, int offset, int length) {
+    private static int computeChecksum(byte[] bytes, int offset, int length, long seqNo) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, offset, length);
-        return (int) checksum.getValue();
+        return (int) checksum.getValue() ^ Long.hashCode(seqNo);
     }
 }

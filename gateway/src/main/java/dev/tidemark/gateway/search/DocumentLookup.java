@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -90,6 +91,6 @@ final class DocumentLookup {
                 .writeNumberProperty("_seq_no", document.seqNo())
                 .writeNumberProperty("_primary_term", 1)
                 .writeBooleanProperty("found", true);
-        item.source().writeSource(document.source(), output);
+        item.source().writeSource(new BytesRef(document.source()), output);
     }
 }

@@ -34,7 +34,7 @@ final class MultiSearchOperation {
                 searches.stream().map(this::executeItem).toList();
         return CompletableFuture.allOf(items.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> point -> {
-                    byte[] body = JsonOutput.writeObject(1024, output -> {
+                    byte[] body = JsonOutput.writeObject(output -> {
                         output.getGenerator()
                                 .writeNumberProperty("took", task.getElapsedMillis())
                                 .writeArrayPropertyStart("responses");

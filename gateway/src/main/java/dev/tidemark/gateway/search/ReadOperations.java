@@ -85,7 +85,7 @@ public final class ReadOperations {
             return createLookupRead(
                     items,
                     lookup -> ResponseWriter.createObjectWriter(
-                            200, items.getFirst().indexName(), 0, output -> {
+                            200, items.getFirst().indexName(), output -> {
                                 output.getGenerator().writeArrayPropertyStart("docs");
                                 for (Item item : items) {
                                     output.getGenerator().writeStartObject();
@@ -104,10 +104,7 @@ public final class ReadOperations {
             return createLookupRead(List.of(item), lookup -> {
                 Put document = lookup.findDocument(item);
                 return ResponseWriter.createObjectWriter(
-                        document == null ? 404 : 200,
-                        indexName,
-                        document == null ? 0 : document.source().length,
-                        output -> lookup.writeItem(item, output));
+                        document == null ? 404 : 200, indexName, output -> lookup.writeItem(item, output));
             });
         });
     }

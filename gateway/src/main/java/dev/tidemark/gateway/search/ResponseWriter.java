@@ -12,11 +12,10 @@ interface ResponseWriter {
     ReadResponse writeResponse(ReadPoint point);
 
     /** Returns a writer of a JSON object with the properties of {@code content}, followed by {@code _replication}. */
-    static ResponseWriter createObjectWriter(
-            int status, @Nullable String indexName, int expectedSize, Consumer<JsonOutput> content) {
+    static ResponseWriter createObjectWriter(int status, @Nullable String indexName, Consumer<JsonOutput> content) {
         return point -> {
             int generation = findGeneration(point, indexName);
-            byte[] body = JsonOutput.writeObject(expectedSize + 512, output -> {
+            byte[] body = JsonOutput.writeObject(output -> {
                 content.accept(output);
                 writeReplication(point, generation, output.getGenerator());
             });
@@ -25,7 +24,7 @@ interface ResponseWriter {
     }
 
     static ResponseWriter createErrorWriter(@Nullable String indexName, ApiException error) {
-        return createObjectWriter(error.getStatus(), indexName, 0, output -> {
+        return createObjectWriter(error.getStatus(), indexName, output -> {
             writeError(error, output.getGenerator());
             output.getGenerator().writeNumberProperty("status", error.getStatus());
         });

@@ -134,10 +134,10 @@ final class SearchOperation {
     }
 
     private ResponseWriter createWriter(MergedResult result) {
-        long expectedSize =
+        long byteCount =
                 result.hits().stream().mapToLong(hit -> hit.length + 1L).sum();
-        limits.checkFetchBytes(hitByteCount.addAndGet(expectedSize));
-        return ResponseWriter.createObjectWriter(200, search.indexName(), (int) expectedSize, output -> {
+        limits.checkFetchBytes(hitByteCount.addAndGet(byteCount));
+        return ResponseWriter.createObjectWriter(200, search.indexName(), output -> {
             JsonGenerator generator = output.getGenerator();
             if (search.shape() == Shape.COUNT) {
                 writeShards(generator.writeNumberProperty("count", result.hitCount()));

@@ -18,10 +18,12 @@ import org.apache.lucene.store.RandomAccessInput;
  *
  * <p>Thread-safe: a race on {@code verifiedEpochs} can only repeat a verification.
  */
-final class BlockChecksums {
+public final class BlockChecksums {
     private static final int BLOCK_SHIFT = 12;
     private static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
     private static final ThreadLocal<byte[]> BUFFER = ThreadLocal.withInitial(() -> new byte[BLOCK_BYTES]);
+
+    private static final ScopedValue<Boolean> UNVERIFIED = ScopedValue.newInstance();
 
     private final IndexInput file;
     private final AtomicInteger epoch;
@@ -49,6 +51,11 @@ final class BlockChecksums {
         }
     }
 
+    /** Runs {@code read} on this thread without block checksums. It must verify everything that it reads itself. */
+    public static <T> T readUnverified(ScopedValue.CallableOp<T, IOException> read) throws IOException {
+        return ScopedValue.where(UNVERIFIED, true).call(read);
+    }
+
     /** Verifies the part of the range that is inside the file. The read itself reports a range outside it. */
     void verifyRange(long offset, long length) throws IOException {
         int block = (int) (offset >>> BLOCK_SHIFT);
@@ -60,6 +67,9 @@ final class BlockChecksums {
     }
 
     private void verifyBlocks(long offset, long length) throws IOException {
+        if (UNVERIFIED.isBound()) {
+            return;
+        }
         int currentEpoch = epoch.get();
         int endBlock = Math.clamp(Math.ceilDiv(offset + length, BLOCK_BYTES), 0, checksums.length);
         for (int block = Math.clamp(offset >> BLOCK_SHIFT, 0, endBlock); block < endBlock; block++) {

@@ -3,6 +3,7 @@ package dev.tidemark.index.search;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.HeapPostings;
 import dev.tidemark.index.search.cache.TermCursor;
 import dev.tidemark.index.search.cache.TermKey;
 import dev.tidemark.index.search.query.Conjunction;
@@ -46,7 +47,7 @@ final class ConjunctionSearch {
 
     private final int scoredCount;
 
-    /** By segment and term; null if the segment lacks the term or, for an unscored one, cannot match. */
+    /** By term and segment; null if the segment lacks the term or, for an unscored one, cannot match. */
     private final @Nullable TermCursor[][] cursors;
 
     private final int[] docIds = new int[MAX_BATCH_SIZE];
@@ -72,7 +73,7 @@ final class ConjunctionSearch {
         query.getScoredTerms().forEach(term -> terms.add(new TermKey(term)));
         scoredCount = selector.needsScores() ? terms.size() : 0;
         query.getFilterTerms().forEach(term -> terms.add(new TermKey(term)));
-        cursors = new TermCursor[segments.size()][];
+        cursors = new TermCursor[terms.size()][segments.size()];
         scorers = new SimScorer[scoredCount];
     }
 
@@ -82,12 +83,14 @@ final class ConjunctionSearch {
      * @param sortField the first field of the index sort, on which a range costs nothing per document
      */
     boolean tryCollectMatches(String sortField) {
-        long[] postingCounts = new long[segments.size()];
+        int[] postingCounts = new int[segments.size()];
+        Arrays.fill(postingCounts, Integer.MAX_VALUE);
+        for (int termIndex = 0; termIndex < terms.size(); termIndex++) {
+            findTerm(termIndex, postingCounts);
+        }
         long postingCount = 0;
-        for (int i = 0; i < cursors.length; i++) {
-            int segmentIndex = i;
-            readSegment(i, () -> postingCounts[segmentIndex] = findTerms(segmentIndex));
-            postingCount += postingCounts[i];
+        for (int count : postingCounts) {
+            postingCount += count;
         }
         if (postingCount > MAX_SCANNED_POSTINGS
                 && aggregations == null
@@ -97,7 +100,7 @@ final class ConjunctionSearch {
                                 .allMatch(range -> range.fieldName().equals(sortField)))) {
             return false;
         }
-        for (int i = 0; i < cursors.length; i++) {
+        for (int i = 0; i < postingCounts.length; i++) {
             int segmentIndex = i;
             if (postingCounts[i] > 0) {
                 readSegment(i, () -> collectSegment(segmentIndex));
@@ -114,23 +117,31 @@ final class ConjunctionSearch {
         });
     }
 
-    /** Returns the lowest document frequency of the terms. Scores need that of a scored term from every segment. */
-    private int findTerms(int segmentIndex) throws IOException {
-        CachedSegment segment = segments.get(segmentIndex).data();
-        @Nullable TermCursor[] found = new TermCursor[terms.size()];
-        int minDocFreq = Integer.MAX_VALUE;
-        for (int i = 0; i < found.length && (minDocFreq > 0 || i < scoredCount); i++) {
-            TermCursor cursor = segment.findTerm(terms.get(i));
-            minDocFreq = Math.min(minDocFreq, cursor == null ? 0 : cursor.getDocFreq());
-            found[i] = cursor;
+    /** Lowers {@code postingCounts} to the term's document frequencies. Scores need those from every segment. */
+    private void findTerm(int termIndex, int[] postingCounts) {
+        TermKey key = terms.get(termIndex);
+        @Nullable TermCursor[] found = cursors[termIndex];
+        @Nullable HeapPostings[] fields = new HeapPostings[found.length];
+        for (int i = 0; i < found.length; i++) {
+            int segmentIndex = i;
+            CachedSegment segment = segments.get(i).data();
+            if (postingCounts[i] > 0 || termIndex < scoredCount) {
+                readSegment(i, () -> {
+                    fields[segmentIndex] = segment.findPostings(key.getTerm().field());
+                    found[segmentIndex] = fields[segmentIndex] == null ? segment.findUncachedTerm(key.getTerm()) : null;
+                });
+            }
         }
-        cursors[segmentIndex] = found;
-        return minDocFreq;
+        HeapPostings.findTerm(fields, key, found);
+        for (int i = 0; i < found.length; i++) {
+            TermCursor cursor = found[i];
+            postingCounts[i] = Math.min(postingCounts[i], cursor == null ? 0 : cursor.getDocFreq());
+        }
     }
 
     private void collectSegment(int segmentIndex) throws IOException {
         CachedSegment segment = segments.get(segmentIndex).data();
-        TermCursor[] rarestFirst = sortByDocFreq(cursors[segmentIndex]);
+        TermCursor[] rarestFirst = sortByDocFreq(segmentIndex);
         Bits liveDocs = segment.getReader().getLiveDocs();
         CachedSegment.BatchFilter[] ranges = null;
         HitSelector.SegmentSelector candidates = selector.openSegment(segment, segmentIndex);
@@ -163,10 +174,10 @@ final class ConjunctionSearch {
         }
     }
 
-    private static TermCursor[] sortByDocFreq(@Nullable TermCursor[] found) {
-        TermCursor[] sorted = new TermCursor[found.length];
-        for (int i = 0; i < found.length; i++) {
-            TermCursor cursor = Objects.requireNonNull(found[i]);
+    private TermCursor[] sortByDocFreq(int segmentIndex) {
+        TermCursor[] sorted = new TermCursor[cursors.length];
+        for (int i = 0; i < sorted.length; i++) {
+            TermCursor cursor = Objects.requireNonNull(cursors[i][segmentIndex]);
             int position = i;
             for (; position > 0 && sorted[position - 1].getDocFreq() > cursor.getDocFreq(); position--) {
                 sorted[position] = sorted[position - 1];
@@ -203,7 +214,7 @@ final class ConjunctionSearch {
             Arrays.fill(scores, 0, count, query.getConstantScore());
             prepareScorers(segments.get(segmentIndex).view());
             for (int i = 0; i < scoredCount; i++) {
-                Objects.requireNonNull(cursors[segmentIndex][i]).addScores(docIds, count, scorers[i], scores);
+                Objects.requireNonNull(cursors[i][segmentIndex]).addScores(docIds, count, scorers[i], scores);
             }
         }
         candidates.addMatches(docIds, count, scores);
@@ -224,8 +235,8 @@ final class ConjunctionSearch {
         for (int termIndex = 0; termIndex < scoredCount; termIndex++) {
             int docFreq = 0;
             long totalTermFreq = 0;
-            for (int i = 0; i < cursors.length; i++) {
-                TermCursor cursor = cursors[i][termIndex];
+            for (int i = 0; i < segments.size(); i++) {
+                TermCursor cursor = cursors[termIndex][i];
                 if (cursor != null && segments.get(i).view() == view) {
                     docFreq += cursor.getDocFreq();
                     totalTermFreq += cursor.getTotalTermFreq();

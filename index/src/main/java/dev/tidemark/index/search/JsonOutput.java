@@ -2,28 +2,60 @@ package dev.tidemark.index.search;
 
 import dev.tidemark.core.Json;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import org.apache.lucene.util.BytesRef;
 import tools.jackson.core.JsonGenerator;
 
-/** A JSON generator that can embed UTF-8 JSON without parsing it. Not thread-safe. */
-public final class JsonOutput {
-    private final ByteArrayOutputStream bytes;
-    private final JsonGenerator generator;
+/** A JSON generator that embeds UTF-8 JSON without parsing it, and copies that only once. Not thread-safe. */
+public final class JsonOutput implements AutoCloseable {
+    private final Text text = new Text();
+    private final JsonGenerator generator = Json.MAPPER.createGenerator(text);
+    private final List<RawValue> rawValues = new ArrayList<>();
+    private int rawByteCount;
 
-    private JsonOutput(int expectedSize) {
-        bytes = new ByteArrayOutputStream(expectedSize);
-        generator = Json.MAPPER.createGenerator(bytes);
+    /** JSON to insert at {@code textOffset} of the generated text. */
+    private record RawValue(int textOffset, BytesRef json) {}
+
+    private static final class Text extends ByteArrayOutputStream {
+        Text() {
+            super(512);
+        }
+
+        byte[] getBuffer() {
+            return buf;
+        }
     }
 
     /** Returns the JSON object whose properties {@code writer} writes. */
-    public static byte[] writeObject(int expectedSize, Consumer<JsonOutput> writer) {
-        JsonOutput output = new JsonOutput(expectedSize);
-        try (JsonGenerator generator = output.generator) {
-            generator.writeStartObject();
-            writer.accept(output);
-            generator.writeEndObject();
+    public static byte[] writeObject(Consumer<JsonOutput> writer) {
+        try (JsonOutput output = new JsonOutput()) {
+            return output.writeNextObject(writer);
         }
-        return output.bytes.toByteArray();
+    }
+
+    /** As {@link #writeObject}, for many objects with one generator. */
+    byte[] writeNextObject(Consumer<JsonOutput> writer) {
+        generator.writeStartObject().flush();
+        // The generator precedes each later root value with a separator.
+        int textOffset = text.size() - 1;
+        writer.accept(this);
+        generator.writeEndObject().flush();
+        byte[] result = new byte[Math.addExact(text.size() - textOffset, rawByteCount)];
+        int length = 0;
+        for (RawValue value : rawValues) {
+            System.arraycopy(text.getBuffer(), textOffset, result, length, value.textOffset() - textOffset);
+            length += value.textOffset() - textOffset;
+            textOffset = value.textOffset();
+            System.arraycopy(value.json().bytes, value.json().offset, result, length, value.json().length);
+            length += value.json().length;
+        }
+        System.arraycopy(text.getBuffer(), textOffset, result, length, text.size() - textOffset);
+        text.reset();
+        rawValues.clear();
+        rawByteCount = 0;
+        return result;
     }
 
     public JsonGenerator getGenerator() {
@@ -31,9 +63,19 @@ public final class JsonOutput {
     }
 
     public void writeRawValue(byte[] json) {
+        writeRawValue(new BytesRef(json));
+    }
+
+    /** {@code json} must not change until the object is complete. */
+    void writeRawValue(BytesRef json) {
         // The empty value makes the generator write the separator and advance its state.
         generator.writeRawValue("");
-        generator.flush();
-        bytes.writeBytes(json);
+        rawValues.add(new RawValue(text.size() + generator.streamWriteOutputBuffered(), json));
+        rawByteCount = Math.addExact(rawByteCount, json.length);
+    }
+
+    @Override
+    public void close() {
+        generator.close();
     }
 }

@@ -5,8 +5,6 @@ import static dev.tidemark.index.search.ShardReadException.readShard;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StoredDocuments;
-import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.ShardSearchResponse.Hit;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
@@ -30,7 +28,6 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 
 /** One execution of a search, on one thread, over all the shards of it that this node answers for. */
 final class NodeSearch {
@@ -217,46 +214,18 @@ final class NodeSearch {
         long firstRendered = estimateShare(search.from(), -SHARE_MARGIN);
         long renderedEnd = estimateShare((long) search.from() + search.size(), SHARE_MARGIN);
         List<Hit> hits = new ArrayList<>(candidates.size());
-        StoredDocuments[] documents = new StoredDocuments[segments.size()];
-
-        for (Candidate candidate : candidates) {
-            byte[] json = null;
-            if (hits.size() >= firstRendered && hits.size() < renderedEnd) {
-                Segment segment = segments.get(candidate.segmentIndex());
-                if (documents[candidate.segmentIndex()] == null) {
-                    documents[candidate.segmentIndex()] =
-                            new StoredDocuments(segment.leaf().reader());
+        try (HitRenderer renderer = new HitRenderer(request.indexName(), search.hitFields(), order, segments)) {
+            for (Candidate candidate : candidates) {
+                byte[] json = null;
+                if (hits.size() >= firstRendered && hits.size() < renderedEnd) {
+                    json = renderer.renderHit(candidate);
+                    fetchBudget.addBytes(json.length);
+                    deadline.throwIfExpired();
                 }
-                Put document = readShard(
-                        segment.view().getShard(),
-                        () -> documents[candidate.segmentIndex()].readPut(
-                                candidate.docId(), segment.view().getShard().indexId()));
-                json = JsonOutput.writeObject(
-                        document.source().length + 256, output -> writeHit(candidate, document, order, output));
-                fetchBudget.addBytes(json.length);
-                deadline.throwIfExpired();
+                hits.add(new Hit(order.encodeKey(candidate.values()), json));
             }
-            hits.add(new Hit(order.encodeKey(candidate.values()), json));
         }
         return hits;
-    }
-
-    private void writeHit(Candidate candidate, Put document, HitOrder order, JsonOutput output) {
-        JsonGenerator generator = output.getGenerator();
-        generator.writeStringProperty("_index", request.indexName()).writeStringProperty("_id", document.id());
-        if (search.hitFields().version()) {
-            generator.writeNumberProperty("_version", document.version());
-        }
-        if (search.hitFields().seqNo()) {
-            generator.writeNumberProperty("_seq_no", document.seqNo()).writeNumberProperty("_primary_term", 1);
-        }
-        if (Float.isNaN(candidate.score())) {
-            generator.writeNullProperty("_score");
-        } else {
-            generator.writeNumberProperty("_score", candidate.score());
-        }
-        search.hitFields().source().writeSource(document.source(), output);
-        order.writeSortValues(candidate.values(), generator);
     }
 
     private static Query addFilter(Query query, Query filter) {

@@ -5,6 +5,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -47,10 +48,13 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     }
 
     /** Writes the {@code _source} property, unless it is disabled. */
-    public void writeSource(byte[] source, JsonOutput output) {
+    public void writeSource(BytesRef source, JsonOutput output) {
         if (enabled) {
             output.getGenerator().writeName("_source");
-            output.writeRawValue(filterSource(source));
+            output.writeRawValue(
+                    includes.isEmpty() && excludes.isEmpty()
+                            ? source
+                            : new BytesRef(filterSource(BytesRef.deepCopyOf(source).bytes)));
         }
     }
 

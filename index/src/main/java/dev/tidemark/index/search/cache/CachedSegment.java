@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.Term;
 import org.jspecify.annotations.Nullable;
 
 /** One segment at one tick. It reads a field from its heap copy if there is one, and else from the reader. */
@@ -39,11 +40,13 @@ public final class CachedSegment {
         return entries == null ? null : (HeapColumn) entries.findCopy(this, fieldName, true);
     }
 
-    /** Returns null if the segment lacks the term. */
-    public @Nullable TermCursor findTerm(TermKey key) throws IOException {
-        return entries != null && entries.findCopy(this, key.getTerm().field(), false) instanceof HeapPostings postings
-                ? postings.findTerm(key)
-                : LuceneTermCursor.findTerm(reader, key.getTerm());
+    public @Nullable HeapPostings findPostings(String fieldName) throws IOException {
+        return entries == null ? null : (HeapPostings) entries.findCopy(this, fieldName, false);
+    }
+
+    /** Looks {@code term} up without a heap copy. Returns null if the segment lacks it. */
+    public @Nullable TermCursor findUncachedTerm(Term term) throws IOException {
+        return LuceneTermCursor.findTerm(reader, term);
     }
 
     /** Returns the filter for documents with a value from {@code lowest} to {@code highest}, inclusive. */

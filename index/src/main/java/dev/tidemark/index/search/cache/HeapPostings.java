@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * The terms and postings of one field of one segment, laid out so that finding a term costs two cache misses. It holds
  * frequencies and norms, never scores, so it stays valid while the shard's statistics change. Immutable once built.
  */
-final class HeapPostings implements HeapCopy {
+public final class HeapPostings implements HeapCopy {
     private static final int STATISTICS_WORDS = 2;
     private static final int TYPICAL_BYTES_PER_TERM = 32;
     private static final int MAX_IMPACT_BITS = 12;
     private static final int NORM_COUNT = 256;
+    private static final int WORDS_PER_CACHE_LINE = 16;
 
     /** Open addressing. A slot is 0, or a term's hash above the offset of its entry. */
     private final long[] slots;
@@ -114,8 +115,40 @@ final class HeapPostings implements HeapCopy {
         return (long) slots.length * Long.BYTES + ((long) entries.length + impacts.length) * Integer.BYTES;
     }
 
-    @Nullable
-    Cursor findTerm(TermKey key) {
+    /**
+     * Looks a term up in many segments. The first two loops only load the slots and the entries, without a dependent
+     * branch, so that the cache misses of all segments overlap.
+     *
+     * @param cursors receives the result for each element of {@code fields} that is not null
+     */
+    public static void findTerm(@Nullable HeapPostings[] fields, TermKey key, @Nullable TermCursor[] cursors) {
+        int[] loaded = new int[fields.length];
+        for (int i = 0; i < fields.length; i++) {
+            HeapPostings field = fields[i];
+            if (field != null) {
+                int slot = field.selectFirstSlot(key.hash);
+                long first = field.slots[slot];
+                long second = field.slots[field.selectNextSlot(slot)];
+                long differs = -((first >>> Integer.SIZE) ^ Integer.toUnsignedLong(key.hash)) >> (Long.SIZE - 1);
+                loaded[i] = (int) ((first & ~differs) | (second & differs));
+            }
+        }
+        for (int i = 0; i < fields.length; i++) {
+            HeapPostings field = fields[i];
+            if (field != null) {
+                int last = field.entries.length - 1;
+                loaded[i] = field.entries[loaded[i]] + field.entries[Math.min(loaded[i] + WORDS_PER_CACHE_LINE, last)];
+            }
+        }
+        for (int i = 0; i < fields.length; i++) {
+            HeapPostings field = fields[i];
+            if (field != null) {
+                cursors[i] = field.findTerm(key);
+            }
+        }
+    }
+
+    private @Nullable Cursor findTerm(TermKey key) {
         for (int slot = selectFirstSlot(key.hash); slots[slot] != 0; slot = selectNextSlot(slot)) {
             int offset = (int) slots[slot];
             if ((int) (slots[slot] >> Integer.SIZE) == key.hash && hasKey(offset, key.words)) {

@@ -1,6 +1,6 @@
 package dev.tidemark.index.search.sort;
 
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
@@ -25,6 +25,7 @@ public final class HitOrder {
 
     private final int requestedCount;
     private final int scoreIndex;
+    private final int seqNoIndex;
 
     HitOrder(List<SortColumn> requested, List<SortColumn> indexColumns, Object @Nullable [] searchAfter) {
         List<SortColumn> all = new ArrayList<>(requested.isEmpty() ? List.of(RELEVANCE) : requested);
@@ -34,8 +35,13 @@ public final class HitOrder {
         indexColumns.stream().filter(column -> !all.contains(column)).forEachOrdered(all::add);
         indexOrder = all.size() >= indexColumns.size()
                 && all.subList(0, indexColumns.size()).equals(indexColumns);
+        seqNoIndex = all.indexOf(indexColumns.getLast());
         columns = all.toArray(SortColumn[]::new);
         this.searchAfter = searchAfter;
+    }
+
+    public long getSeqNo(Object[] values) {
+        return (Long) values[seqNoIndex];
     }
 
     boolean needsScores() {
@@ -65,23 +71,25 @@ public final class HitOrder {
 
     /** Returns bytes whose unsigned order is this order, so that a gateway merges hits without knowing the columns. */
     public byte[] encodeKey(Object[] values) {
-        ByteArrayOutputStream key = new ByteArrayOutputStream(columns.length * Long.BYTES);
+        int length = 0;
+        for (Object value : values) {
+            length += value instanceof BytesRef term ? term.length + 1 : Long.BYTES;
+        }
+        byte[] bytes = new byte[length];
+        ByteBuffer key = ByteBuffer.wrap(bytes);
         for (int i = 0; i < columns.length; i++) {
-            int inversionMask = columns[i].descending() ? 0xFF : 0;
+            int inversionMask = columns[i].descending() ? -1 : 0;
             if (values[i] instanceof BytesRef term) {
                 // UTF-8 has no byte 0xFF, so adding one frees 0 as the terminator.
                 for (int offset = 0; offset < term.length; offset++) {
-                    key.write((term.bytes[offset] + 1) ^ inversionMask);
+                    key.put((byte) ((term.bytes[offset] + 1) ^ inversionMask));
                 }
-                key.write(inversionMask);
+                key.put((byte) inversionMask);
             } else {
-                long unsigned = (Long) values[i] ^ Long.MIN_VALUE;
-                for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-                    key.write((int) (unsigned >>> shift) ^ inversionMask);
-                }
+                key.putLong((Long) values[i] ^ Long.MIN_VALUE ^ inversionMask);
             }
         }
-        return key.toByteArray();
+        return bytes;
     }
 
     /** Writes a hit's {@code sort} property, which hits in relevance order lack. */
