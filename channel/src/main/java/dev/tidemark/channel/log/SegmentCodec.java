@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentCodec {
     static final int PREFIX_BYTES = 2 * Integer.BYTES;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int BATCH_HEADER_BYTES = 4 * Long.BYTES;
     private static final long NO_TICK = -1;
 

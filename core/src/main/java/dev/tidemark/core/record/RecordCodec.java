@@ -1,5 +1,8 @@
 package dev.tidemark.core.record;
 
+import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import com.github.luben.zstd.Zstd;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
@@ -14,8 +17,7 @@ import org.apache.lucene.store.DataOutput;
 /** Encodes a list of records, in any order, as one format byte followed by the plain or compressed records. */
 public final class RecordCodec {
     private static final byte PLAIN_V1 = 1;
-    private static final byte ZSTD_V1 = 2;
-    private static final int ZSTD_LEVEL = 1;
+    private static final int EXPECTED_HEADER_BYTES = 48;
 
     private static final byte PUT = 1;
     private static final byte DELETE = 2;
@@ -25,7 +27,11 @@ public final class RecordCodec {
     private RecordCodec() {}
 
     public static byte[] encodeRecords(List<? extends LogRecord> records, boolean compressed) {
-        ByteBuffersDataOutput output = new ByteBuffersDataOutput();
+        long expectedBytes = 1;
+        for (LogRecord record : records) {
+            expectedBytes += EXPECTED_HEADER_BYTES + (record instanceof DocumentRecord.Put put ? put.source().length : 0);
+        }
+        GrowingOutput output = new GrowingOutput(Math.toIntExact(expectedBytes));
         output.writeByte(PLAIN_V1);
         long previousSeqNo = 0;
         try {
@@ -37,28 +43,12 @@ public final class RecordCodec {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        byte[] plain = output.toArrayCopy();
-        if (!compressed) {
-            return plain;
-        }
-        byte[] frame = Zstd.compress(plain, ZSTD_LEVEL);
-        byte[] encoded = new byte[frame.length + 1];
-        encoded[0] = ZSTD_V1;
-        System.arraycopy(frame, 0, encoded, 1, frame.length);
-        return encoded;
+        return compressed ? BlockCompressor.compressBlock(output.bytes.get()) : Arrays.copyOf(output.bytes.bytes(), output.bytes.length());
     }
 
     public static List<LogRecord> decodeRecords(byte[] encoded) {
-        if (encoded[0] == ZSTD_V1) {
-            int frameLength = encoded.length - 1;
-            byte[] plain = new byte[Math.toIntExact(Zstd.getFrameContentSize(encoded, 1, frameLength))];
-            Zstd.decompressByteArray(plain, 0, plain.length, encoded, 1, frameLength);
-            return decodeRecords(plain);
-        }
-        if (encoded[0] != PLAIN_V1) {
-            throw new IllegalArgumentException("unsupported record format [" + encoded[0] + "]");
-        }
-        ByteArrayDataInput input = new ByteArrayDataInput(encoded, 1, encoded.length - 1);
+        BytesRef plain = encoded[0] == PLAIN_V1 ? new BytesRef(encoded) : BlockCompressor.decompressBlock(encoded);
+        ByteArrayDataInput input = new ByteArrayDataInput(plain.bytes, 1, plain.length - 1);
         List<LogRecord> records = new ArrayList<>();
         long seqNo = 0;
         try {
@@ -74,7 +64,7 @@ public final class RecordCodec {
 
     /** Returns the uncompressed size of {@code encoded} in bytes, without decoding it. */
     public static long getDecodedSize(byte[] encoded) {
-        return encoded[0] == ZSTD_V1 ? Zstd.getFrameContentSize(encoded, 1, encoded.length - 1) : encoded.length;
+        return encoded[0] == PLAIN_V1 ? encoded.length : BlockCompressor.getDecompressedLength(encoded);
     }
 
     private static void writeRecord(DataOutput output, LogRecord record) throws IOException {
@@ -122,5 +112,24 @@ public final class RecordCodec {
         byte[] bytes = new byte[input.readVInt()];
         input.readBytes(bytes, 0, bytes.length);
         return bytes;
+    }
+
+    /** Unlike Lucene's own growing output, it keeps the bytes in one array. */
+    private static final class GrowingOutput extends DataOutput {
+        final BytesRefBuilder bytes = new BytesRefBuilder();
+
+        GrowingOutput(int capacity) {
+            bytes.growNoCopy(capacity);
+        }
+
+        @Override
+        public void writeByte(byte value) {
+            bytes.append(value);
+        }
+
+        @Override
+        public void writeBytes(byte[] source, int offset, int length) {
+            bytes.append(source, offset, length);
+        }
     }
 }

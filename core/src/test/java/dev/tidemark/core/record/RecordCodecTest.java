@@ -1,5 +1,7 @@
 package dev.tidemark.core.record;
 
+import java.util.Random;
+import com.github.luben.zstd.Zstd;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
@@ -44,6 +46,38 @@ class RecordCodecTest {
         assertThat(RecordCodec.decodeRecords(RecordCodec.encodeRecords(records, compressed)))
                 .usingRecursiveComparison()
                 .isEqualTo(records);
+    }
+
+    /** Text with a share of arbitrary bytes, which need escapes, and at a high share rule out the digram step. */
+    @Property(tries = 100)
+    void decodesLargeBatchesOfText(
+            @ForAll long seed, @ForAll @IntRange(max = 300) int noisePermille, @ForAll @IntRange(max = 60_000) int length) {
+        Random random = new Random(seed);
+        byte[] source = createText(random, 16_000 + length);
+        for (int count = source.length * noisePermille / 1_000; count > 0; count--) {
+            source[random.nextInt(source.length)] = (byte) random.nextInt();
+        }
+        byte[] encoded = RecordCodec.encodeRecords(List.of(new DocumentRecord.Put(1, 1, "id", 1, source)), true);
+
+        assertThat(((DocumentRecord.Put) RecordCodec.decodeRecords(encoded).getFirst()).source()).isEqualTo(source);
+        assertThat(RecordCodec.getDecodedSize(encoded)).isBetween((long) source.length, source.length + 16L);
+    }
+
+    @Test
+    void compressesTextBetterThanZstdAlone() {
+        byte[] source = createText(new Random(1), 100_000);
+
+        assertThat(RecordCodec.encodeRecords(List.of(new DocumentRecord.Put(1, 1, "id", 1, source)), true))
+                .hasSizeLessThan(Zstd.compress(source, 3).length * 9 / 10);
+    }
+
+    private static byte[] createText(Random random, int length) {
+        StringBuilder text = new StringBuilder();
+        while (text.length() < length) {
+            text.append("bdfgklmnprst".charAt(random.nextInt(12))).append("aeiou".charAt(random.nextInt(5)));
+            text.append(random.nextInt(4) == 0 ? " " : "");
+        }
+        return text.toString().getBytes(StandardCharsets.UTF_8);
     }
 
     @Property
