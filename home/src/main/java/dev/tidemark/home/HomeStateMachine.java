@@ -83,7 +83,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         channel.append(batch).join();
         applied = new AppliedState(
                 position, batch.lastSeqNo(), Objects.requireNonNullElse(batch.tick(), previous.tick()), catalog);
-        writer.submitUpdate(new StoreUpdate(applied, batch));
+        writer.submitUpdate(new StoreUpdate(applied, batch, entry.deltasBySeqNo()));
     }
 
     /**

@@ -1,5 +1,8 @@
 package dev.tidemark.home.sequencer;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
@@ -34,6 +37,7 @@ public final class Proposer {
     private static final class Proposal {
         final long firstSeqNo;
         final List<LogRecord> records = new ArrayList<>();
+final Map<Long, SourceDelta> deltasBySeqNo = new LinkedHashMap<>();
         final CompletableFuture<@Nullable Void> committed = new CompletableFuture<>();
         int recordBytes;
         double cost;
@@ -103,8 +107,8 @@ public final class Proposer {
     }
 
     /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */
-    public void proposeDocument(DocumentRecord record, int recordBytes, double cost) {
-        addRecord(record);
+    public void proposeDocument(DocumentRecord record, @Nullable SourceDelta delta, int recordBytes, double cost) { addRecord(record);
+if (delta != null) { open.deltasBySeqNo.put(record.seqNo(), delta); }
         open.recordBytes += recordBytes;
         open.cost += cost;
         if (open.recordBytes >= FULL_BATCH_BYTES) {
@@ -239,7 +243,7 @@ public final class Proposer {
                 last.seqNo(),
                 last instanceof Tick lastTick ? lastTick : null,
                 RecordCodec.encodeRecords(proposal.records, true));
-        return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch).encodeEntry();
+        return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch, proposal.deltasBySeqNo).encodeEntry();
     }
 
     private void appendWhenInOrder(Proposal encoded, byte[] payload) {

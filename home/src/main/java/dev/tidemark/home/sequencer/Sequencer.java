@@ -197,12 +197,12 @@ public final class Sequencer {
             case Resolution.Unchanged(WriteResult result) -> completeItem(item, result);
             case Resolution.Changed change -> {
                 DocumentRecord record = change.createRecord(proposer.getNextSeqNo());
-                DocumentState state = DocumentState.ofRecord(record);
+                DocumentState state = change.createState(record.seqNo());
                 int recordBytes = record.id().length() + state.getSourceLength();
                 double cost = FlowControl.computeCost(recordBytes);
                 flowControl.chargeCost(cost);
                 recentWrites.addState(change.key(), state);
-                proposer.proposeDocument(record, recordBytes, cost);
+                proposer.proposeDocument(record, change.delta(), recordBytes, cost);
                 item.request().noteRecord(record.seqNo());
                 completeItem(item, new WriteResult(change.outcome(), record.version(), record.seqNo(), null));
             }

@@ -1,5 +1,6 @@
 package dev.tidemark.home.store;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.channel.backfill.BackfillRequest;
@@ -29,12 +30,13 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 
 /**
- * One open RocksDB directory. The default column family holds the {@link AppliedState}, {@code metadata} holds every
- * id's version, position and tombstone flag, and {@code sources} holds the live documents. One write batch changes
- * all three, so each snapshot and each flush is the exact state after some Raft entry. Thread-safe for one writer.
+ * One open RocksDB directory. The default column family holds the {@link AppliedState} and the {@link
+ * SourceDictionaries}, {@code metadata} holds every id's {@link MetadataRow}, and {@code sources} holds each live
+ * document's last whole source. One write batch changes all three, so each snapshot and each flush is the exact state
+ * after some Raft entry. Thread-safe for one writer.
  */
 final class Database implements AutoCloseable {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final byte[] PROGRESS_KEY = "progress".getBytes(UTF_8);
     private static final byte[] CATALOG_KEY = "catalog".getBytes(UTF_8);
 
@@ -46,6 +48,7 @@ final class Database implements AutoCloseable {
     private final RocksDB db;
     private final ColumnFamilyHandle metadata;
     private final ColumnFamilyHandle sources;
+ private final SourceDictionaries dictionaries;
 
     Database(Path directory, StoreOptions options, boolean readOnly) throws RocksDBException {
         this.directory = directory;
@@ -59,6 +62,7 @@ final class Database implements AutoCloseable {
                 : RocksDB.open(options.database, directory.toString(), descriptors, families);
         metadata = families.get(1);
         sources = families.get(2);
+ dictionaries = new SourceDictionaries(db, sources, options.write);
     }
 
     /** Returns the state, or empty if no entry has been applied. */
@@ -90,50 +94,62 @@ final class Database implements AutoCloseable {
 
     DocumentState readDocument(DocumentKey key, boolean withSource) throws RocksDBException {
         byte[] keyBytes = key.encodeKey();
+        long incompleteSeqNo = 0;
         while (true) {
-            byte[] value = withSource ? db.get(sources, keyBytes) : null;
-            value = value != null ? value : db.get(metadata, keyBytes);
-            DocumentState state = value == null ? DocumentState.ABSENT : DocumentState.decodeValue(value);
-            // A live document lacks its source only if it was created between the two lookups.
-            if (!withSource || state.kind() != DocumentState.Kind.LIVE || state.source() != null) {
-                return state;
+            byte[] value = db.get(metadata, options.read, keyBytes);
+            if (value == null) {
+                return DocumentState.ABSENT;
             }
+            MetadataRow row = MetadataRow.decodeValue(value);
+            if (!withSource || row.kind() != DocumentState.Kind.LIVE) {
+                return row.toState(null);
+            }
+            byte[] base = db.get(sources, options.read, keyBytes);
+            byte[] source = row.restoreSource(base, dictionaries.findCodec(key.indexId(), options.read));
+            if (source != null) {
+                return row.toState(source);
+            }
+            // A write between the lookups has replaced the metadata too.
+            if (row.seqNo() == incompleteSeqNo) {
+                throw row.createMissingSourceFailure(key.id());
+            }
+            incompleteSeqNo = row.seqNo();
         }
     }
 
+    /** Does the part of a write that is independent of earlier writes. */
+    EncodedUpdates encodeUpdates(List<StoreUpdate> updates) throws RocksDBException {
+        return EncodedUpdates.encodeUpdates(updates, indexId -> dictionaries.findCodec(indexId, options.read));
+    }
+
     /** Applies {@code updates}, which follow {@code previous}, in one atomic write. */
-    void writeUpdates(AppliedState previous, List<StoreUpdate> updates) throws RocksDBException {
+    void writeUpdates(AppliedState previous, EncodedUpdates updates) throws RocksDBException {
+        AppliedState state = updates.state();
         try (WriteBatch batch = new WriteBatch()) {
-            AppliedState state = previous;
-            for (StoreUpdate update : updates) {
-                for (LogRecord record : update.batch() == null
-                        ? List.<LogRecord>of()
-                        : update.batch().decodeRecords()) {
-                    if (record instanceof DocumentRecord document) {
-                        addDocument(batch, document);
-                    }
+            for (EncodedUpdates.Change change : updates.changes()) {
+                batch.put(metadata, change.key(), change.metadata());
+            }
+            for (EncodedUpdates.Change change : updates.changes()) {
+                if (change.source() != null) {
+                    batch.put(sources, change.key(), change.source());
+                } else if (change.replacesSource()) {
+                    batch.delete(sources, change.key());
                 }
-                Catalog catalog = update.state().catalog();
-                if (catalog.seqNo() != state.catalog().seqNo()
-                        || state.position().equals(LogPosition.NONE)) {
-                    addCatalog(batch, state.catalog(), catalog);
+            }
+            // No record of an index follows its deletion, so the deletions may follow all documents.
+            Catalog catalog = previous.catalog();
+            for (Catalog next : updates.catalogs()) {
+                if (next.seqNo() != catalog.seqNo() || previous.position().equals(LogPosition.NONE)) {
+                    addCatalog(batch, catalog, next);
                 }
-                state = update.state();
+                catalog = next;
             }
             Progress progress = new Progress(FORMAT_VERSION, state.position(), state.seqNo(), state.tick());
             batch.put(PROGRESS_KEY, Json.BINARY_MAPPER.writeValueAsBytes(progress));
             db.write(options.write, batch);
         }
-    }
-
-    private void addDocument(WriteBatch batch, DocumentRecord document) throws RocksDBException {
-        byte[] key = new DocumentKey(document.indexId(), document.id()).encodeKey();
-        DocumentState state = DocumentState.ofRecord(document);
-        batch.put(metadata, key, state.encodeValue(false));
-        if (state.kind() == DocumentState.Kind.LIVE) {
-            batch.put(sources, key, state.encodeValue(true));
-        } else {
-            batch.delete(sources, key);
+        for (Map.Entry<Long, Long> plainBytes : updates.plainBytesByIndex().entrySet()) {
+            dictionaries.addPlainBytes(plainBytes.getKey(), plainBytes.getValue());
         }
     }
 
@@ -145,6 +161,7 @@ final class Database implements AutoCloseable {
                 byte[] end = DocumentKey.encodeBound(index.id(), HashRange.HASH_COUNT);
                 batch.deleteRange(metadata, start, end);
                 batch.deleteRange(sources, start, end);
+ dictionaries.deleteDictionary(batch, index.id());
             }
         }
     }
@@ -160,8 +177,8 @@ final class Database implements AutoCloseable {
             if (state.isEmpty() || state.get().seqNo() < minimumSeqNo) {
                 return Optional.empty();
             }
-            try (RangeScanner scanner =
-                    new RangeScanner(db.newIterator(metadata, readOptions), db.newIterator(sources, readOptions))) {
+            SourceCodec codec = dictionaries.findCodec(request.indexId(), readOptions);
+ try (RangeScanner scanner = new RangeScanner(db.newIterator(metadata, readOptions), db.newIterator(sources, readOptions), codec)) {
                 return Optional.of(scanner.scanRange(request, state.get()));
             }
         } finally {

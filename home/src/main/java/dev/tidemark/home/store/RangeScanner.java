@@ -19,11 +19,12 @@ final class RangeScanner implements AutoCloseable {
 
     private final RocksIterator metadata;
     private final RocksIterator sources;
+private final SourceCodec codec;
 
     /** Whether {@code sources} is at the live document that precedes the position of {@code metadata}. */
     private boolean sourcesAdjacent;
 
-    RangeScanner(RocksIterator metadata, RocksIterator sources) {
+    RangeScanner(RocksIterator metadata, RocksIterator sources, SourceCodec codec) { this.codec = codec;
         this.metadata = metadata;
         this.sources = sources;
     }
@@ -45,7 +46,7 @@ final class RangeScanner implements AutoCloseable {
             }
             previousHash = hash;
             scannedKeyCount++;
-            DocumentState document = DocumentState.decodeValue(metadata.value());
+            MetadataRow document = MetadataRow.decodeValue(metadata.value());
             boolean live = document.kind() == DocumentState.Kind.LIVE;
             if (document.seqNo() <= request.sinceSeqNo()) {
                 sourcesAdjacent &= !live;
@@ -54,7 +55,7 @@ final class RangeScanner implements AutoCloseable {
             String id = DocumentKey.decodeId(key);
             remainingBytes -= key.length;
             if (live) {
-                byte[] source = readSource(key, document.seqNo());
+                byte[] source = readSource(key, document);
                 remainingBytes -= source.length;
                 records.add(
                         new DocumentRecord.Put(document.seqNo(), request.indexId(), id, document.version(), source));
@@ -67,22 +68,20 @@ final class RangeScanner implements AutoCloseable {
         return new RangeScan(state, new HashRange(start, end), records);
     }
 
-    private byte[] readSource(byte[] key, long expectedSeqNo) throws RocksDBException {
+    private byte[] readSource(byte[] key, MetadataRow document) throws RocksDBException {
         if (sourcesAdjacent) {
             sources.next();
         } else {
             sources.seek(key);
         }
         sourcesAdjacent = true;
-        if (sources.isValid() && Arrays.equals(sources.key(), key)) {
-            DocumentState document = DocumentState.decodeValue(sources.value());
-            if (document.seqNo() == expectedSeqNo && document.source() != null) {
-                return document.source();
-            }
+        boolean found = sources.isValid() && Arrays.equals(sources.key(), key);
+        byte[] source = document.restoreSource(found ? sources.value() : null, codec);
+        if (source == null) {
+            sources.status();
+            throw document.createMissingSourceFailure(DocumentKey.decodeId(key));
         }
-        sources.status();
-        String message = "no source with seqNo " + expectedSeqNo + " for id [" + DocumentKey.decodeId(key) + "]";
-        throw new RocksDBException(message, new Status(Status.Code.Corruption, Status.SubCode.None, message));
+        return source;
     }
 
     @Override

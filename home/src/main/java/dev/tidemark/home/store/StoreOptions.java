@@ -1,5 +1,7 @@
 package dev.tidemark.home.store;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
+import org.rocksdb.HyperClockCache;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.AbstractEventListener;
@@ -23,8 +25,14 @@ import org.rocksdb.WriteOptions;
 final class StoreOptions implements AutoCloseable {
     private static final long MIB = 1 << 20;
     private static final int MEMTABLE_COUNT = 3;
+private static final int BLOCK_BYTES = 4096;
+private static final int LEVEL0_FILE_COUNT = 6;
+private static final int LEVEL_SIZE_RATIO = 5;
 
     static {
+        // RocksDB's library exports another version of zstd. The zstd binding resolves its symbols once, in whichever
+        // loaded library has them, so it must do that first: contexts of one version misread dictionaries of the other.
+        new ZstdDecompressCtx().close();
         RocksDB.loadLibrary();
     }
 
@@ -37,7 +45,8 @@ final class StoreOptions implements AutoCloseable {
     /** The Raft log is the write-ahead log. */
     final WriteOptions write = register(new WriteOptions()).setDisableWAL(true);
 
-    final ReadOptions durableRead = register(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
+    final ReadOptions read = register(new ReadOptions());
+final ReadOptions durableRead = register(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
     final FlushOptions backgroundFlush =
             register(new FlushOptions()).setWaitForFlush(false).setAllowWriteStall(true);
 
@@ -66,25 +75,25 @@ final class StoreOptions implements AutoCloseable {
                 .setKeepLogFileNum(3)
                 .setMaxLogFileSize(16 * MIB);
         long memtableBytes = Math.min(memoryBytes / 10, 128 * MIB);
-        Cache blockCache = register(new LRUCache(memoryBytes - MEMTABLE_COUNT * (memtableBytes * 3 / 2)));
-        metadata = createFamilyOptions(blockCache, memtableBytes / 2);
-        sources = createFamilyOptions(blockCache, memtableBytes);
+        Cache blockCache = register(new HyperClockCache(memoryBytes - MEMTABLE_COUNT * (memtableBytes * 3 / 2), BLOCK_BYTES, -1, false));
+        metadata = createFamilyOptions(memtableBytes / 2, new BlockBasedTableConfig().setBlockCache(blockCache));
+        // Only a live document's source is looked up, so the last level needs no filters.
+        sources = createFamilyOptions(memtableBytes, new BlockBasedTableConfig().setNoBlockCache(true)).setOptimizeFiltersForHits(true);
     }
 
-    private ColumnFamilyOptions createFamilyOptions(Cache blockCache, long memtableBytes) {
+    private ColumnFamilyOptions createFamilyOptions(long memtableBytes, BlockBasedTableConfig tableConfig) {
         return register(new ColumnFamilyOptions())
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(MEMTABLE_COUNT)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)
-                .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setTableFormatConfig(new BlockBasedTableConfig()
-                        .setBlockCache(blockCache)
-                        .setFilterPolicy(register(new BloomFilter(10)))
-                        .setIndexType(IndexType.kTwoLevelIndexSearch)
-                        .setPartitionFilters(true)
-                        .setCacheIndexAndFilterBlocks(true)
-                        .setPinL0FilterAndIndexBlocksInCache(true));
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNT)
+                .setLevel0SlowdownWritesTrigger(5 * LEVEL0_FILE_COUNT)
+                .setLevel0StopWritesTrigger(8 * LEVEL0_FILE_COUNT)
+                .setMaxBytesForLevelBase(16 * memtableBytes)
+                .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
+                .setTableFormatConfig(tableConfig.setBlockSize(BLOCK_BYTES).setFilterPolicy(register(new BloomFilter(10))));
     }
 
     private <T extends AbstractNativeReference> T register(T resource) {

@@ -1,29 +1,45 @@
 package dev.tidemark.home.store;
 
+import dev.tidemark.core.Futures;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Writes updates to the store on its own thread, so that acknowledgements and the channel do not wait for RocksDB
- * while the bounded queue has room. Thread-safe for one submitting thread at a time.
+ * Writes updates to the store on its own threads, so that acknowledgements and the channel do not wait for RocksDB
+ * while the bounded queue has room. Updates are grouped, the groups are encoded in parallel, and one thread writes them
+ * in order. Thread-safe for one submitting thread at a time.
  */
 public final class StoreWriter implements AutoCloseable {
-    private static final int MAX_QUEUED_BYTES = 16 << 20;
+    private static final int MAX_QUEUED_BYTES = (int) Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
+    private static final int FULL_GROUP_BYTES = Math.min(MAX_QUEUED_BYTES / 8, 4 << 20);
     private static final int UPDATE_OVERHEAD_BYTES = 256;
-    private static final int MAX_UPDATES_PER_WRITE = 16;
+
+    /** A larger group has more writes to one document, and denser keys, so each of its writes costs less. */
+    private static final Duration GROUP_INTERVAL = Duration.ofMillis(50);
+
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
 
     private final DocumentStore store;
-    private final LinkedBlockingQueue<StoreUpdate> queue = new LinkedBlockingQueue<>();
     private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES);
     private final AtomicBoolean flushRequested = new AtomicBoolean();
     private final ThreadEventLoop loop = new ThreadEventLoop("home-store-writer");
+    private final ExecutorService encoders = Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+            Thread.ofPlatform().name("home-store-encoder-", 0).daemon().factory());
+
+    // Guarded by this.
+    private List<StoreUpdate> group = new ArrayList<>();
+    private int groupBytes;
 
     public StoreWriter(DocumentStore store) {
         this.store = store;
@@ -32,13 +48,24 @@ public final class StoreWriter implements AutoCloseable {
 
     /** Queues {@code update}, and blocks while the queue is full. */
     public void submitUpdate(StoreUpdate update) {
-        queueCapacity.acquireUninterruptibly(getQueuedBytes(update));
-        queue.add(update);
-        loop.execute(this::writeQueuedUpdates);
+        long recordBytes = update.batch() == null ? 0 : RecordCodec.getDecodedSize(update.batch().payload());
+        int byteCount = (int) Math.min(UPDATE_OVERHEAD_BYTES + recordBytes, MAX_QUEUED_BYTES / 2);
+        queueCapacity.acquireUninterruptibly(byteCount);
+        synchronized (this) {
+            List<StoreUpdate> open = group;
+            open.add(update);
+            groupBytes += byteCount;
+            if (groupBytes >= FULL_GROUP_BYTES) {
+                sealGroup();
+            } else if (open.size() == 1) {
+                loop.schedule(GROUP_INTERVAL, () -> sealGroupIfStartsWith(update));
+            }
+        }
     }
 
     /** Blocks until every submitted update has been written, or dropped because the store has failed. */
     public void awaitWritten() {
+        sealGroup();
         queueCapacity.acquireUninterruptibly(MAX_QUEUED_BYTES);
         queueCapacity.release(MAX_QUEUED_BYTES);
     }
@@ -48,19 +75,34 @@ public final class StoreWriter implements AutoCloseable {
         flushRequested.set(true);
     }
 
-    private void writeQueuedUpdates() {
-        List<StoreUpdate> updates = new ArrayList<>();
-        if (queue.drainTo(updates, MAX_UPDATES_PER_WRITE) > 0) {
-            try {
-                runIfUsable(() -> store.writeUpdates(updates));
-            } finally {
-                updates.forEach(update -> queueCapacity.release(getQueuedBytes(update)));
-            }
+    private synchronized void sealGroupIfStartsWith(StoreUpdate update) {
+        if (!group.isEmpty() && group.getFirst().state().position().equals(update.state().position())) {
+            sealGroup();
         }
+    }
+
+    /** The monitor puts the groups on the loop in order. */
+    private synchronized void sealGroup() {
+        List<StoreUpdate> updates = group;
+        int byteCount = groupBytes;
+        if (updates.isEmpty()) {
+            return;
+        }
+        group = new ArrayList<>();
+        groupBytes = 0;
+        CompletableFuture<EncodedUpdates> encoded = CompletableFuture.supplyAsync(() -> store.encodeUpdates(updates), encoders);
+        loop.execute(() -> {
+            try {
+                runIfUsable(() -> store.writeEncoded(encoded.join()));
+            } finally {
+                queueCapacity.release(byteCount);
+            }
+        });
     }
 
     private void maintainDurablePosition() {
         if (flushRequested.getAndSet(false)) {
+            sealGroup();
             loop.execute(() -> runIfUsable(store::startFlush));
         }
         store.refreshDurablePosition();
@@ -69,19 +111,18 @@ public final class StoreWriter implements AutoCloseable {
     private static void runIfUsable(Runnable operation) {
         try {
             operation.run();
-        } catch (ApiException _) {
+        } catch (ApiException | CompletionException e) {
             // The store stays unusable until it is reopened or replaced. The log then replays the dropped updates.
+            if (!(Futures.unwrapFailure(e) instanceof ApiException)) {
+                throw e;
+            }
         }
-    }
-
-    private static int getQueuedBytes(StoreUpdate update) {
-        int payloadBytes = update.batch() == null ? 0 : update.batch().payload().length;
-        return Math.min(UPDATE_OVERHEAD_BYTES + payloadBytes, MAX_QUEUED_BYTES);
     }
 
     @Override
     public void close() {
         awaitWritten();
         loop.close();
+        encoders.shutdown();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.home.write;
 
+import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.api.WriteCondition.VersionType;
@@ -120,7 +121,7 @@ public final class ParsedWrite {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }
         index.validateSource(key.id(), merged.source());
-        return new Resolution.Changed(key, Outcome.UPDATED, computeVersion(current), merged.source());
+        return new Resolution.Changed(key, Outcome.UPDATED, computeVersion(current), merged.source(), SourceDelta.findDelta(current, merged.source()));
     }
 
     /** Returns the version after this write, or throws the conflict of an external version. */

@@ -5,6 +5,8 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.api.WriteResult.Outcome;
 import dev.tidemark.home.store.DocumentKey;
+import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.home.store.SourceDelta;
 import org.jspecify.annotations.Nullable;
 
 /** What a write does to one state of its document. */
@@ -13,11 +15,21 @@ public sealed interface Resolution {
     record Unchanged(WriteResult result) implements Resolution {}
 
     /** The write emits a record: a put of {@code source}, or a tombstone if that is null. */
-    record Changed(DocumentKey key, Outcome outcome, long version, byte @Nullable [] source) implements Resolution {
+    record Changed(DocumentKey key, Outcome outcome, long version, byte @Nullable [] source, @Nullable SourceDelta delta)
+            implements Resolution {
+        Changed(DocumentKey key, Outcome outcome, long version, byte @Nullable [] source) {
+            this(key, outcome, version, source, null);
+        }
+
         public DocumentRecord createRecord(long seqNo) {
             return source == null
                     ? new DocumentRecord.Delete(seqNo, key.indexId(), key.id(), version)
                     : new DocumentRecord.Put(seqNo, key.indexId(), key.id(), version, source);
+        }
+
+        public DocumentState createState(long seqNo) {
+            DocumentState.Kind kind = source == null ? DocumentState.Kind.DELETED : DocumentState.Kind.LIVE;
+            return new DocumentState(kind, seqNo, version, source, delta);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.home.sequencer;
 
+import java.util.Map;
+import dev.tidemark.home.store.SourceDelta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.Batch;
@@ -17,7 +19,7 @@ class LogEntryTest {
             @ForAll boolean withTick,
             @ForAll byte[] payload) {
         Tick tick = withTick ? new Tick(lastSeqNo, lastSeqNo / 2, lastSeqNo / 3) : null;
-        LogEntry entry = new LogEntry(epochId, cost, new Batch(lastSeqNo - 1, lastSeqNo, tick, payload));
+        LogEntry entry = new LogEntry(epochId, cost, new Batch(lastSeqNo - 1, lastSeqNo, tick, payload), Map.of(lastSeqNo - 1, new SourceDelta(1, payload.length, 300)));
 
         assertThat(LogEntry.decodeEntry(entry.encodeEntry()))
                 .usingRecursiveComparison()

@@ -1,5 +1,9 @@
 package dev.tidemark.home.store;
 
+import java.util.Random;
+import java.util.List;
+import java.io.ByteArrayOutputStream;
+import dev.tidemark.core.record.DocumentRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.HashRange;
@@ -27,16 +31,30 @@ class DocumentCodecTest {
                 .isSortedAccordingTo(Arrays::compareUnsigned);
     }
 
+    /** Each edit replaces a range; a delta must restore the result from the last source that had none. */
     @Property(tries = 200)
-    void decodesValueWithAndWithoutSource(
-            @ForAll boolean live, @ForAll long seqNo, @ForAll long version, @ForAll @NotEmpty byte[] source) {
-        DocumentState.Kind kind = live ? DocumentState.Kind.LIVE : DocumentState.Kind.DELETED;
-        DocumentState state = new DocumentState(kind, seqNo, version, live ? source : null);
+    void restoresSourceFromItsBaseAfterAnyEdits(@ForAll long seed) {
+        Random random = new Random(seed);
+        byte[] source = new byte[300];
+        byte[] baseValue = SourceCodec.PLAIN.encodeValue(1, source);
+        DocumentState state = DocumentState.ofRecord(new DocumentRecord.Put(1, 1, "id", 1, source));
+        int center = random.nextInt(source.length);
+        for (long seqNo = 2; seqNo < 50; seqNo++) {
+            int start = Math.clamp(center + random.nextInt(-40, 40), 0, source.length);
+            int end = Math.min(start + random.nextInt(10), source.length);
+            ByteArrayOutputStream edited = new ByteArrayOutputStream();
+            edited.write(source, 0, start);
+            random.ints(random.nextInt(10), 0, 2).forEach(edited::write);
+            edited.write(source, end, source.length - end);
+            source = edited.toByteArray();
+            SourceDelta delta = SourceDelta.findDelta(state, source);
+            baseValue = delta == null ? SourceCodec.PLAIN.encodeValue(seqNo, source) : baseValue;
+            MetadataRow row = MetadataRow.decodeValue(MetadataRow.ofRecord(new DocumentRecord.Put(seqNo, 1, "id", Long.MAX_VALUE - seqNo, source), delta).encodeValue());
+            state = row.toState(row.restoreSource(baseValue, SourceCodec.PLAIN));
 
-        assertThat(DocumentState.decodeValue(state.encodeValue(true)))
-                .usingRecursiveComparison()
-                .isEqualTo(state);
-        assertThat(DocumentState.decodeValue(state.encodeValue(false)))
-                .isEqualTo(new DocumentState(kind, seqNo, version, null));
+            assertThat(state.source()).isEqualTo(source);
+            assertThat(List.of(state.seqNo(), state.version())).containsExactly(seqNo, Long.MAX_VALUE - seqNo);
+            assertThat(row.restoreSource(SourceCodec.PLAIN.encodeValue(seqNo + 1, source), SourceCodec.PLAIN)).isNull();
+        }
     }
 }

@@ -1,5 +1,9 @@
 package dev.tidemark.home.store;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.tidemark.home.write.Resolution;
+import dev.tidemark.home.api.WriteResult;
 import static dev.tidemark.home.TestTopology.TOPOLOGY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,6 +87,60 @@ class DocumentStoreTest {
         expected.forEach((id, record) -> assertThat(store.readDocument(new DocumentKey(INDEX_ID, id), true))
                 .usingRecursiveComparison()
                 .isEqualTo(DocumentState.ofRecord(record)));
+    }
+
+    @Test
+    void readsCompressedSourcesAndDeltasDuringWritesAndAfterRestart() throws Exception {
+        Map<String, DocumentState> states = new HashMap<>();
+        AtomicBoolean writing = new AtomicBoolean(true);
+        FutureTask<Boolean> reader = new FutureTask<>(() -> {
+            while (writing.get()) {
+                DocumentState state = store.readDocument(new DocumentKey(INDEX_ID, "0"), true);
+                if (state.source() != null) {
+                    assertThat(new String(state.source(), UTF_8)).contains("\"version\":" + state.version() + ",");
+                }
+            }
+            return true;
+        });
+        Thread.ofPlatform().daemon().start(reader);
+        try (StoreWriter writer = new StoreWriter(store)) {
+            for (int version = 1; version <= 12_000; version++) {
+                writer.submitUpdate(createRandomChange(states, version));
+                if (version % 500 == 0) {
+                    writer.awaitWritten();
+                }
+            }
+        } finally {
+            writing.set(false);
+        }
+        reader.get();
+        store.close();
+        store = openStore("store");
+
+        assertThat(states.values()).anyMatch(state -> state.delta() != null);
+        assertScanMatches(store, 0);
+        assertScanMatches(store, seqNo - 1_000);
+        states.forEach((id, state) -> assertThat(store.readDocument(new DocumentKey(INDEX_ID, id), true).source()).isEqualTo(state.source()));
+        long sourceBytes = states.values().stream().mapToLong(DocumentState::getSourceLength).sum();
+        assertThat(findLargestTableFile().toFile().length()).isLessThan(sourceBytes * 4 / 5);
+        assertThat(corruptions).isEmpty();
+    }
+
+    /** Deletes, replaces or slightly changes a document, often the one with id 0. */
+    private StoreUpdate createRandomChange(Map<String, DocumentState> states, int version) {
+        String id = Integer.toString(random.nextInt(5) == 0 ? 0 : random.nextInt(6_000));
+        DocumentState previous = states.getOrDefault(id, DocumentState.ABSENT);
+        String text = previous.source() != null && random.nextInt(3) > 0
+                ? new String(previous.source(), UTF_8).replaceFirst("\\d+", Integer.toString(version))
+                : "{\"version\":" + version + ",\"n\":" + random.longs(100).boxed().toList() + "}";
+        byte[] source = random.nextInt(10) == 0 ? null : text.getBytes(UTF_8);
+        SourceDelta delta = source == null ? null : SourceDelta.findDelta(previous, source);
+        Resolution.Changed change = new Resolution.Changed(new DocumentKey(INDEX_ID, id), WriteResult.Outcome.UPDATED, version, source, delta);
+        DocumentRecord record = change.createRecord(++seqNo);
+        states.put(id, change.createState(seqNo));
+        expected.put(id, record);
+        StoreUpdate update = createUpdate(List.of(record));
+        return new StoreUpdate(update.state(), update.batch(), delta == null ? Map.of() : Map.of(seqNo, delta));
     }
 
     @Test
