@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** A date {@code format}: alternatives separated by {@code ||}, of which the first also prints. Thread-safe. */
 public final class DateFormat {
     private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
-    private static final DateTimeFormatter ISO_PRINTER = compilePattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX");
+    private static final String UTC_SECONDS_TEMPLATE = "0000-00-00T00:00:00Z";
+private static final String UTC_MILLIS_TEMPLATE = "0000-00-00T00:00:00.000Z";
+private static final DateTimeFormatter ISO_PRINTER = compilePattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX");
     private static final DateTimeFormatter STRICT_ISO_PARSER = createIsoParser(true);
     private static final Map<String, String> NAMED_PATTERNS = Map.ofEntries(
             Map.entry("date", "uuuu-MM-dd"),
@@ -125,6 +127,10 @@ public final class DateFormat {
 
     private static @Nullable Long parseCalendar(
             String text, DateTimeFormatter parser, boolean roundUp, ZoneId defaultZone) {
+        Long utcMillis = parser == STRICT_ISO_PARSER && !roundUp ? parseUtcTimestamp(text) : null;
+        if (utcMillis != null) {
+            return utcMillis;
+        }
         // An unresolved parse reports a mismatch without an exception, which epoch values would pay for each time.
         ParsePosition position = new ParsePosition(0);
         try {
@@ -140,6 +146,32 @@ public final class DateFormat {
                     .toInstant()
                     .toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
+            return null;
+        }
+    }
+
+    /** Parses the two most common forms without the formatter, which copies its state for each optional part. Returns null for any other text. */
+    private static @Nullable Long parseUtcTimestamp(String text) {
+        String template = text.length() == UTC_SECONDS_TEMPLATE.length() ? UTC_SECONDS_TEMPLATE : UTC_MILLIS_TEMPLATE;
+        if (text.length() != template.length()) {
+            return null;
+        }
+        int[] fields = new int[7];
+        int fieldIndex = 0;
+        for (int index = 0; index < template.length(); index++) {
+            char character = text.charAt(index);
+            if (template.charAt(index) == '0' && character >= '0' && character <= '9') {
+                fields[fieldIndex] = 10 * fields[fieldIndex] + character - '0';
+            } else if (template.charAt(index) == character) {
+                fieldIndex++;
+            } else {
+                return null;
+            }
+        }
+        try {
+            LocalDateTime time = LocalDateTime.of(fields[0], fields[1], fields[2], fields[3], fields[4], fields[5]);
+            return time.toEpochSecond(ZoneOffset.UTC) * 1_000 + fields[6];
+        } catch (DateTimeException e) {
             return null;
         }
     }

@@ -28,10 +28,12 @@ final class SourceParser {
 
     private final String id;
     private final JsonParser parser;
-    private final int maxDepth;
+    private final int sourceLength;
+private final int maxDepth;
     private final @Nullable List<IndexableField> document;
 
-    private SourceParser(String id, JsonParser parser, int maxDepth, @Nullable List<IndexableField> document) {
+    private SourceParser(String id, JsonParser parser, int sourceLength, int maxDepth, @Nullable List<IndexableField> document) {
+this.sourceLength = sourceLength;
         this.id = id;
         this.parser = parser;
         this.maxDepth = maxDepth;
@@ -62,7 +64,7 @@ final class SourceParser {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw createError(id, "the source is not a JSON object");
             }
-            new SourceParser(id, parser, maxDepth, document).parseValue(root);
+            new SourceParser(id, parser, source.length, maxDepth, document).parseValue(root);
             if (parser.nextToken() != null) {
                 throw createError(id, "the source has content after its JSON object");
             }
@@ -150,7 +152,10 @@ final class SourceParser {
         if (token == JsonToken.START_OBJECT) {
             throw createFieldError(field, "the value is an object");
         }
-        String text = token == JsonToken.VALUE_NULL ? null : parser.getString();
+        if (document == null && sourceLength <= TextMapping.UNCHECKED_LENGTH && field instanceof TextMapping && field.copyTargets.isEmpty()) {
+   return; // Every short text is valid, and the parser checks the syntax of a string that it skips.
+}
+String text = token == JsonToken.VALUE_NULL ? null : parser.getString();
         addValue(field, text, token);
         for (FieldMapping target : field.copyTargets) {
             addValue(target, text, token);

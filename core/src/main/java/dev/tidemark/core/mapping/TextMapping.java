@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@code text} field. */
 public final class TextMapping extends FieldMapping {
     /** No token filter expands a value of this length to Lucene's maximum term length, so it needs no check. */
-    private static final int UNCHECKED_LENGTH = 2048;
+    static final int UNCHECKED_LENGTH = 2048;
 
     /** Keeps the positions of a document's longest possible array within an int. */
     private static final int MAX_POSITION_GAP = 1000;

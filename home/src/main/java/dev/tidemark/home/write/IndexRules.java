@@ -1,5 +1,6 @@
 package dev.tidemark.home.write;
 
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
@@ -12,7 +13,8 @@ final class IndexRules {
     private final long indexId;
     private final boolean recreateAllowed;
     private final List<Schema> schemas;
-    private final long maxDocumentBytes;
+    private final long newestGenerationSeqNo;
+private final long maxDocumentBytes;
     private final int maxNestingDepth;
 
     IndexRules(IndexMetadata index, Settings settings) {
@@ -26,7 +28,8 @@ final class IndexRules {
                 .map(generation -> Schema.of(generation.layout()))
                 .distinct()
                 .toList();
-        maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
+        newestGenerationSeqNo = index.generations().stream().mapToLong(Generation::beginSeqNo).max().orElseThrow();
+maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
         maxNestingDepth = settings.get(CoreSettings.MAX_NESTING_DEPTH);
     }
 
@@ -40,11 +43,27 @@ final class IndexRules {
 
     /** Throws status 400 unless {@code source} is within the limits, and every generation in use can index it. */
     void validateSource(String id, byte[] source) {
+        checkLength(id, source);
+        validateMembers(id, source);
+    }
+
+    /** As {@link #validateSource} for the result of merging {@code patch} into the source at {@code baseSeqNo}. */
+    void validateMerged(String id, SourceMerger.Merged merged, byte[] patch, long baseSeqNo) {
+        checkLength(id, merged.source());
+        // A source that is newer than every generation has passed all of them, and a top-level member is valid or not
+        // by itself. A member that was merged, such as a geo point, depends on both sides.
+        validateMembers(id, baseSeqNo > newestGenerationSeqNo && !merged.nested() ? patch : merged.source());
+    }
+
+    private void checkLength(String id, byte[] source) {
         if (source.length > maxDocumentBytes) {
             throw ApiException.illegalArgument("document [" + id + "] has " + source.length
                     + " bytes, over the limit of " + maxDocumentBytes + " (setting [limits.max_document_bytes])");
         }
-        for (Schema schema : schemas) {
+        }
+
+private void validateMembers(String id, byte[] source) {
+for (Schema schema : schemas) {
             schema.validateSource(id, source, maxNestingDepth);
         }
     }

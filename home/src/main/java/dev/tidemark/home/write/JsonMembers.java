@@ -1,5 +1,6 @@
 package dev.tidemark.home.write;
 
+import org.apache.lucene.util.BitUtil;
 import dev.tidemark.core.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -8,6 +9,8 @@ import java.util.List;
 
 /** Splits an object in UTF-8 JSON, which must already have been checked as well-formed, without parsing its values. */
 final class JsonMembers {
+private static final long LOW_BITS = 0x0101010101010101L;
+
     /** One member: its quoted name starts at {@code start}, and its value ends before {@code end}. */
     record Member(byte[] json, String name, int start, int valueStart, int end) {
         boolean isObject() {
@@ -63,10 +66,26 @@ final class JsonMembers {
 
     private static int skipString(byte[] json, int start) {
         int position = start + 1;
-        while (json[position] != '"') {
-            position += json[position] == '\\' ? 2 : 1;
+        while (true) {
+            while (position + Long.BYTES <= json.length && !hasQuoteOrEscape((long) BitUtil.VH_LE_LONG.get(json, position))) {
+                position += Long.BYTES;
+            }
+            while (json[position] != '"' && json[position] != '\\') {
+                position++;
+            }
+            if (json[position] == '"') {
+                return position + 1;
+            }
+            position += 2;
         }
-        return position + 1;
+    }
+
+    private static boolean hasQuoteOrEscape(long bytes) {
+        return hasZeroByte(bytes ^ ('"' * LOW_BITS)) || hasZeroByte(bytes ^ ('\\' * LOW_BITS));
+    }
+
+    private static boolean hasZeroByte(long bytes) {
+        return ((bytes - LOW_BITS) & ~bytes & (LOW_BITS << 7)) != 0;
     }
 
     private static int skipValue(byte[] json, int start) {

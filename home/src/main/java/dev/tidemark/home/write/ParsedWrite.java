@@ -120,7 +120,7 @@ public final class ParsedWrite {
         if (body.detectNoop() && !merged.changed()) {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }
-        index.validateSource(key.id(), merged.source());
+        index.validateMerged(key.id(), merged, body.patch(), current.seqNo());
         return new Resolution.Changed(key, Outcome.UPDATED, computeVersion(current), merged.source(), SourceDelta.findDelta(current, merged.source()));
     }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.home.write;
 
+import tools.jackson.core.util.ByteArrayBuilder;
+import java.util.Arrays;
 import dev.tidemark.core.Json;
 import dev.tidemark.home.write.JsonMembers.Member;
 import java.io.ByteArrayOutputStream;
@@ -11,21 +13,27 @@ import java.util.Map;
  * the old one, and new fields go last. It copies bytes, so every value keeps its spelling.
  */
 final class SourceMerger {
-    /** The merged source, and whether any value in it differs from the old source's. */
-    record Merged(byte[] source, boolean changed) {}
+    /**
+     * The merged source.
+     *
+     * @param changed whether any value differs from the old source's
+     * @param nested whether an object of the patch was merged into one of the source, instead of replacing a value
+     */
+    record Merged(byte[] source, boolean changed, boolean nested) {}
 
-    private final ByteArrayOutputStream output;
+    private final ByteArrayBuilder output;
+private boolean nested;
     private boolean changed;
 
     private SourceMerger(int capacity) {
-        output = new ByteArrayOutputStream(capacity);
+        output = new ByteArrayBuilder(capacity);
     }
 
     /** Both arguments must be well-formed JSON objects without duplicate keys. */
     static Merged mergeSource(byte[] source, byte[] patch) {
         SourceMerger merger = new SourceMerger(source.length + patch.length);
         merger.mergeObject(source, 0, patch, 0);
-        return new Merged(merger.output.toByteArray(), merger.changed);
+        return new Merged(merger.output.toByteArray(), merger.changed, merger.nested);
     }
 
     private void mergeObject(byte[] source, int sourceOffset, byte[] patch, int patchOffset) {
@@ -39,7 +47,8 @@ final class SourceMerger {
             if (replacement == null) {
                 writeValue(member);
             } else if (member.isObject() && replacement.isObject()) {
-                mergeObject(source, member.valueStart(), patch, replacement.valueStart());
+                nested = true;
+mergeObject(source, member.valueStart(), patch, replacement.valueStart());
             } else {
                 changed = changed || !haveEqualValues(member, replacement);
                 writeValue(replacement);
@@ -65,6 +74,14 @@ final class SourceMerger {
     }
 
     private static boolean haveEqualValues(Member first, Member second) {
-        return Json.MAPPER.readTree(first.copyValue()).equals(Json.MAPPER.readTree(second.copyValue()));
-    }
+        byte[] firstValue = first.copyValue();
+byte[] secondValue = second.copyValue();
+return Arrays.equals(firstValue, secondValue) || (!(isNaturalNumber(firstValue) && isNaturalNumber(secondValue)) && Json.MAPPER.readTree(firstValue).equals(Json.MAPPER.readTree(secondValue)));
+}
+
+/** JSON has one spelling in digits alone for each such number. */
+private static boolean isNaturalNumber(byte[] value) {
+for (byte digit : value) { if (digit < '0' || digit > '9') { return false; } }
+return true;
+}
 }

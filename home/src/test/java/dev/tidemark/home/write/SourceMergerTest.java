@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 class SourceMergerTest {
-    private static final List<String> STRINGS = List.of("", "a", "é}", "\"", "\\", "], {\n", "\\\"");
+    private static final List<String> STRINGS = List.of("", "a", "é}", "\"", "\\", "], {\n", "0123456789\"0123456\\", "\\\"");
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -25,6 +25,7 @@ class SourceMergerTest {
             {"a":[1,2]}                | {"a":[3]}       | {"a":[3]}                     | true
             {"a":1}                    | {"\\u0061":2}   | {"a":2}                       | true
             {"a":1}                    | {"a":"1"}       | {"a":"1"}                     | true
+            {"a":0}                    | {"a":-0}        | {"a":-0}                      | false
             {"a":[1,2]}                | {"a":[1, 2]}    | {"a":[1, 2]}                  | false
             {"o":{"x":1}}              | {"o":{}}        | {"o":{"x":1}}                 | false
             { }                        | { }             | {}                            | false
