@@ -10,8 +10,8 @@ public final class HomeSettings {
     /** Flow control never admits less per second. A write counts once per KiB of its record, and at least once. */
     public static final Setting<Integer> MIN_WRITE_RATE = Setting.ofInt("write.min_rate", 2_000, 1);
 
-    /** The least time between two batches that are not full. */
-    public static final Setting<Duration> BATCH_INTERVAL = Setting.ofDuration("write.batch_interval", "5ms");
+    /** The least time between two batches that are not full, under load. It shrinks to a fifth at low rates. */
+    public static final Setting<Duration> BATCH_INTERVAL = Setting.ofDuration("write.batch_interval", "10ms");
 
     /** How long a write waits for admission before it gets status 429. */
     public static final Setting<Duration> QUEUE_TIMEOUT = Setting.ofDuration("write.queue_timeout", "10s");

@@ -21,9 +21,13 @@ import java.util.concurrent.CompletableFuture;
  * status only if that write is certainly not saved. Thread-safe.
  */
 final class WriteForwarder {
-    /** The first single write is sent at once; those that follow within this interval share the next request. */
-    private static final Duration COALESCING_INTERVAL = Duration.ofMillis(1);
+    /**
+     * The first single write is sent at once; those that follow within an interval share the next request. An interval
+     * lasts one step for each write of the request before it.
+     */
+    private static final Duration COALESCING_STEP = Duration.ofMillis(1);
 
+    private static final int MAX_COALESCING_STEP_COUNT = 4;
     private static final int MAX_COALESCED_BYTES = 256 * 1024;
 
     private final HomeClient home;
@@ -31,10 +35,15 @@ final class WriteForwarder {
     private final Duration defaultTimeout;
     private volatile long lastEpochId;
 
-    // Confined to the loop. The HTTP request budget bounds both lists.
-    private List<WriteOperation> pendingOperations = new ArrayList<>();
-    private List<CompletableFuture<WriteResult>> pendingResults = new ArrayList<>();
-    private long pendingBytes;
+    /** Single writes that share one request. The HTTP request budget bounds them. */
+    private static final class Group {
+        final List<WriteOperation> operations = new ArrayList<>();
+        final List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+        long byteCount;
+    }
+
+    // Guarded by this, which is cheaper than waking the loop for each write.
+    private Group pending = new Group();
     private boolean intervalOpen;
 
     WriteForwarder(HomeClient home, EventLoop loop, Duration defaultTimeout) {
@@ -75,36 +84,50 @@ final class WriteForwarder {
             return sendOperations(List.of(operation), timeout).thenApply(List::getFirst);
         }
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
-        loop.execute(() -> {
-            pendingOperations.add(operation);
-            pendingResults.add(result);
-            pendingBytes += operation.body().length + operation.id().length();
-            if (!intervalOpen) {
-                startInterval();
-            } else if (pendingBytes >= MAX_COALESCED_BYTES) {
-                flushPending();
+        boolean startsInterval;
+        Group full = null;
+        synchronized (this) {
+            pending.operations.add(operation);
+            pending.results.add(result);
+            pending.byteCount += operation.body().length + operation.id().length();
+            startsInterval = !intervalOpen;
+            intervalOpen = true;
+            if (!startsInterval && pending.byteCount >= MAX_COALESCED_BYTES) {
+                full = takePending();
             }
-        });
+        }
+        if (startsInterval) {
+            startInterval();
+        } else if (full != null) {
+            sendGroup(full);
+        }
         return result;
     }
 
     private void startInterval() {
-        intervalOpen = !pendingOperations.isEmpty();
-        if (intervalOpen) {
-            flushPending();
-            loop.schedule(COALESCING_INTERVAL, this::startInterval);
+        Group group;
+        synchronized (this) {
+            intervalOpen = !pending.operations.isEmpty();
+            if (!intervalOpen) {
+                return;
+            }
+            group = takePending();
         }
+        int stepCount = Math.min(group.operations.size(), MAX_COALESCING_STEP_COUNT);
+        loop.schedule(COALESCING_STEP.multipliedBy(stepCount), this::startInterval);
+        sendGroup(group);
     }
 
-    private void flushPending() {
-        List<WriteOperation> operations = pendingOperations;
-        List<CompletableFuture<WriteResult>> futures = pendingResults;
-        pendingOperations = new ArrayList<>();
-        pendingResults = new ArrayList<>();
-        pendingBytes = 0;
-        sendOperations(operations, defaultTimeout).thenAccept(results -> {
-            for (int i = 0; i < futures.size(); i++) {
-                futures.get(i).complete(results.get(i));
+    private synchronized Group takePending() {
+        Group group = pending;
+        pending = new Group();
+        return group;
+    }
+
+    private void sendGroup(Group group) {
+        sendOperations(group.operations, defaultTimeout).thenAccept(results -> {
+            for (int i = 0; i < results.size(); i++) {
+                group.results.get(i).complete(results.get(i));
             }
         });
     }

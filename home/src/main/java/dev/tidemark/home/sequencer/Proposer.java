@@ -30,7 +30,11 @@ import org.jspecify.annotations.Nullable;
  * appends them to the Raft log in order. Confined to the term's event loop, on which its futures complete.
  */
 public final class Proposer {
-    private static final int FULL_BATCH_BYTES = 256 << 10;
+    private static final int FULL_BATCH_BYTES = 512 << 10;
+
+/** The size of a batch after which the next one gets the whole batch interval. */
+private static final int BUSY_RECORD_COUNT = 80;
+
     private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 1_024;
 
     /** One Raft entry. Without records it is a barrier. */
@@ -51,11 +55,12 @@ final Map<Long, SourceDelta> deltasBySeqNo = new LinkedHashMap<>();
     private final LeaderTerm term;
     private final EventLoop loop;
     private final Runnable onLeadershipLost;
-    private final Duration batchInterval;
+    private final Duration maxBatchInterval;
     private final long tickIntervalNanos;
     private final Deque<Proposal> unappended = new ArrayDeque<>();
     private final Deque<Proposal> appended = new ArrayDeque<>();
-    private Proposal open;
+    private Duration batchInterval = Duration.ZERO;
+private Proposal open;
     private Catalog catalog;
     private Tick tick;
     private long nextSeqNo;
@@ -76,7 +81,7 @@ final Map<Long, SourceDelta> deltasBySeqNo = new LinkedHashMap<>();
         this.term = term;
         this.loop = term.loop();
         this.onLeadershipLost = onLeadershipLost;
-        batchInterval = term.settings().get(HomeSettings.BATCH_INTERVAL);
+        maxBatchInterval = term.settings().get(HomeSettings.BATCH_INTERVAL);
         tickIntervalNanos = term.settings().get(CoreSettings.TICK_INTERVAL).toNanos();
         catalog = applied.catalog();
         tick = applied.tick();
@@ -224,6 +229,9 @@ if (delta != null) { open.deltasBySeqNo.put(record.seqNo(), delta); }
             scheduleSeal(tickNanos + tickIntervalNanos);
         }
         Proposal proposal = open;
+// Larger batches compress better and share the cost of a Raft entry. A lone client gains nothing from waiting.
+int loadCount = Math.min(proposal.records.size(), BUSY_RECORD_COUNT);
+batchInterval = Duration.ofNanos(maxBatchInterval.toNanos() * (BUSY_RECORD_COUNT + 4L * loadCount) / (5 * BUSY_RECORD_COUNT));
         open = new Proposal(nextSeqNo);
         unappended.addLast(proposal);
         if (proposal.records.isEmpty()) {
