@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class DateFormat {
     private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
     private static final String UTC_SECONDS_TEMPLATE = "0000-00-00T00:00:00Z";
-private static final String UTC_MILLIS_TEMPLATE = "0000-00-00T00:00:00.000Z";
-private static final DateTimeFormatter ISO_PRINTER = compilePattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX");
+    private static final String UTC_MILLIS_TEMPLATE = "0000-00-00T00:00:00.000Z";
+    private static final DateTimeFormatter ISO_PRINTER = compilePattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX");
     private static final DateTimeFormatter STRICT_ISO_PARSER = createIsoParser(true);
     private static final Map<String, String> NAMED_PATTERNS = Map.ofEntries(
             Map.entry("date", "uuuu-MM-dd"),

@@ -29,11 +29,12 @@ final class SourceParser {
     private final String id;
     private final JsonParser parser;
     private final int sourceLength;
-private final int maxDepth;
+    private final int maxDepth;
     private final @Nullable List<IndexableField> document;
 
-    private SourceParser(String id, JsonParser parser, int sourceLength, int maxDepth, @Nullable List<IndexableField> document) {
-this.sourceLength = sourceLength;
+    private SourceParser(
+            String id, JsonParser parser, int sourceLength, int maxDepth, @Nullable List<IndexableField> document) {
+        this.sourceLength = sourceLength;
         this.id = id;
         this.parser = parser;
         this.maxDepth = maxDepth;
@@ -152,10 +153,13 @@ this.sourceLength = sourceLength;
         if (token == JsonToken.START_OBJECT) {
             throw createFieldError(field, "the value is an object");
         }
-        if (document == null && sourceLength <= TextMapping.UNCHECKED_LENGTH && field instanceof TextMapping && field.copyTargets.isEmpty()) {
-   return; // Every short text is valid, and the parser checks the syntax of a string that it skips.
-}
-String text = token == JsonToken.VALUE_NULL ? null : parser.getString();
+        if (document == null
+                && sourceLength <= TextMapping.UNCHECKED_LENGTH
+                && field instanceof TextMapping
+                && field.copyTargets.isEmpty()) {
+            return; // Every short text is valid, and the parser checks the syntax of a string that it skips.
+        }
+        String text = token == JsonToken.VALUE_NULL ? null : parser.getString();
         addValue(field, text, token);
         for (FieldMapping target : field.copyTargets) {
             addValue(target, text, token);

@@ -1,11 +1,11 @@
 package dev.tidemark.core.record;
 
-import java.util.Objects;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import org.apache.lucene.util.BytesRef;
@@ -32,17 +32,21 @@ final class BlockCompressor {
 
     /** The {@code block} must start at offset 0. */
     static byte[] compressBlock(BytesRef block) {
-        BytesRef digrams =
-                block.length < MIN_DIGRAM_BLOCK_BYTES ? new BytesRef() : DigramCodec.encodeBytes(block.bytes, block.length);
+        BytesRef digrams = block.length < MIN_DIGRAM_BLOCK_BYTES
+                ? new BytesRef()
+                : DigramCodec.encodeBytes(block.bytes, block.length);
         boolean withDigrams = digrams.length > 0;
         BytesRef input = withDigrams ? digrams : block;
         byte[] output = new byte[HEADER_BYTES + Math.toIntExact(Zstd.compressBound(input.length))];
-        ByteBuffer.wrap(output).put(withDigrams ? DIGRAM_ZSTD_FORMAT : ZSTD_FORMAT).putInt(block.length);
+        ByteBuffer.wrap(output)
+                .put(withDigrams ? DIGRAM_ZSTD_FORMAT : ZSTD_FORMAT)
+                .putInt(block.length);
         ZstdCompressCtx context = Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), ZstdCompressCtx::new);
         try {
             int frameLength = context.setLevel(ZSTD_LEVEL)
                     .setMinMatch(withDigrams ? DIGRAM_MIN_MATCH_BYTES : 0)
-                    .compressByteArray(output, HEADER_BYTES, output.length - HEADER_BYTES, input.bytes, 0, input.length);
+                    .compressByteArray(
+                            output, HEADER_BYTES, output.length - HEADER_BYTES, input.bytes, 0, input.length);
             return Arrays.copyOf(output, HEADER_BYTES + frameLength);
         } finally {
             if (!IDLE_COMPRESSORS.offer(context)) {
@@ -70,6 +74,7 @@ final class BlockCompressor {
                 context.close();
             }
         }
-        return new BytesRef(compressed[0] == ZSTD_FORMAT ? content : DigramCodec.decodeBytes(content, length), 0, length);
+        return new BytesRef(
+                compressed[0] == ZSTD_FORMAT ? content : DigramCodec.decodeBytes(content, length), 0, length);
     }
 }

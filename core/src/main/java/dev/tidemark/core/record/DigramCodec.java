@@ -1,10 +1,10 @@
 package dev.tidemark.core.record;
 
-import org.apache.lucene.util.BytesRef;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * Replaces the most frequent byte pairs of a text with its rarest byte values. As a step before zstd, whose entropy
@@ -146,7 +146,8 @@ final class DigramCodec {
             }
         }
         if (length != decodedLength) {
-            throw new IllegalArgumentException("digram codes expand to " + length + " bytes, expected " + decodedLength);
+            throw new IllegalArgumentException(
+                    "digram codes expand to " + length + " bytes, expected " + decodedLength);
         }
         return decoded;
     }

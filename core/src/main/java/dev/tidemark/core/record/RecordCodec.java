@@ -1,18 +1,16 @@
 package dev.tidemark.core.record;
 
-import java.util.Arrays;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
-import com.github.luben.zstd.Zstd;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.ByteArrayDataInput;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** Encodes a list of records, in any order, as one format byte followed by the plain or compressed records. */
 public final class RecordCodec {
@@ -29,7 +27,8 @@ public final class RecordCodec {
     public static byte[] encodeRecords(List<? extends LogRecord> records, boolean compressed) {
         long expectedBytes = 1;
         for (LogRecord record : records) {
-            expectedBytes += EXPECTED_HEADER_BYTES + (record instanceof DocumentRecord.Put put ? put.source().length : 0);
+            expectedBytes +=
+                    EXPECTED_HEADER_BYTES + (record instanceof DocumentRecord.Put put ? put.source().length : 0);
         }
         GrowingOutput output = new GrowingOutput(Math.toIntExact(expectedBytes));
         output.writeByte(PLAIN_V1);
@@ -43,7 +42,9 @@ public final class RecordCodec {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return compressed ? BlockCompressor.compressBlock(output.bytes.get()) : Arrays.copyOf(output.bytes.bytes(), output.bytes.length());
+        return compressed
+                ? BlockCompressor.compressBlock(output.bytes.get())
+                : Arrays.copyOf(output.bytes.bytes(), output.bytes.length());
     }
 
     public static List<LogRecord> decodeRecords(byte[] encoded) {

@@ -14,7 +14,15 @@ class DateFormatTest {
     @Property
     void parsesUtcTimestampsAsTheGeneralParserDoes(@ForAll long seed, @ForAll boolean withMillis) {
         Random random = new Random(seed);
-        String time = String.format(Locale.ROOT, "%04d-%02d-%02dT%02d:%02d:%02d", random.nextInt(10_000), random.nextInt(14), random.nextInt(33), random.nextInt(26), random.nextInt(62), random.nextInt(62))
+        String time = String.format(
+                        Locale.ROOT,
+                        "%04d-%02d-%02dT%02d:%02d:%02d",
+                        random.nextInt(10_000),
+                        random.nextInt(14),
+                        random.nextInt(33),
+                        random.nextInt(26),
+                        random.nextInt(62),
+                        random.nextInt(62))
                 + (withMillis ? String.format(Locale.ROOT, ".%03d", random.nextInt(1_000)) : "");
 
         assertThat(parseMillis(time + "Z")).isEqualTo(parseMillis(time + "+00:00"));

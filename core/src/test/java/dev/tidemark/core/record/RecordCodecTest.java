@@ -1,9 +1,8 @@
 package dev.tidemark.core.record;
 
-import java.util.Random;
-import com.github.luben.zstd.Zstd;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
@@ -17,6 +16,7 @@ import dev.tidemark.core.config.Topology;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -51,7 +51,9 @@ class RecordCodecTest {
     /** Text with a share of arbitrary bytes, which need escapes, and at a high share rule out the digram step. */
     @Property(tries = 100)
     void decodesLargeBatchesOfText(
-            @ForAll long seed, @ForAll @IntRange(max = 300) int noisePermille, @ForAll @IntRange(max = 60_000) int length) {
+            @ForAll long seed,
+            @ForAll @IntRange(max = 300) int noisePermille,
+            @ForAll @IntRange(max = 60_000) int length) {
         Random random = new Random(seed);
         byte[] source = createText(random, 16_000 + length);
         for (int count = source.length * noisePermille / 1_000; count > 0; count--) {
@@ -59,7 +61,8 @@ class RecordCodecTest {
         }
         byte[] encoded = RecordCodec.encodeRecords(List.of(new DocumentRecord.Put(1, 1, "id", 1, source)), true);
 
-        assertThat(((DocumentRecord.Put) RecordCodec.decodeRecords(encoded).getFirst()).source()).isEqualTo(source);
+        assertThat(((DocumentRecord.Put) RecordCodec.decodeRecords(encoded).getFirst()).source())
+                .isEqualTo(source);
         assertThat(RecordCodec.getDecodedSize(encoded)).isBetween((long) source.length, source.length + 16L);
     }
 

@@ -49,7 +49,8 @@ public record LogEntry(long epochId, int cost, Batch batch, Map<Long, SourceDelt
     public static LogEntry decodeEntry(byte[] encoded) {
         ByteArrayDataInput input = new ByteArrayDataInput(encoded);
         if (input.readByte() != FORMAT_VERSION) {
-            throw new IllegalStateException("Raft entry has format version " + encoded[0] + ", expected " + FORMAT_VERSION);
+            throw new IllegalStateException(
+                    "Raft entry has format version " + encoded[0] + ", expected " + FORMAT_VERSION);
         }
         long epochId = input.readLong();
         int cost = input.readInt();

@@ -1,8 +1,5 @@
 package dev.tidemark.home.sequencer;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
@@ -17,11 +14,14 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.HomeSettings;
 import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.SourceDelta;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class Proposer {
     private static final int FULL_BATCH_BYTES = 512 << 10;
 
-/** The size of a batch after which the next one gets the whole batch interval. */
-private static final int BUSY_RECORD_COUNT = 80;
+    /** The size of a batch after which the next one gets the whole batch interval. */
+    private static final int BUSY_RECORD_COUNT = 80;
 
     private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 1_024;
 
@@ -41,7 +41,7 @@ private static final int BUSY_RECORD_COUNT = 80;
     private static final class Proposal {
         final long firstSeqNo;
         final List<LogRecord> records = new ArrayList<>();
-final Map<Long, SourceDelta> deltasBySeqNo = new LinkedHashMap<>();
+        final Map<Long, SourceDelta> deltasBySeqNo = new LinkedHashMap<>();
         final CompletableFuture<@Nullable Void> committed = new CompletableFuture<>();
         int recordBytes;
         double cost;
@@ -60,7 +60,7 @@ final Map<Long, SourceDelta> deltasBySeqNo = new LinkedHashMap<>();
     private final Deque<Proposal> unappended = new ArrayDeque<>();
     private final Deque<Proposal> appended = new ArrayDeque<>();
     private Duration batchInterval = Duration.ZERO;
-private Proposal open;
+    private Proposal open;
     private Catalog catalog;
     private Tick tick;
     private long nextSeqNo;
@@ -112,8 +112,11 @@ private Proposal open;
     }
 
     /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */
-    public void proposeDocument(DocumentRecord record, @Nullable SourceDelta delta, int recordBytes, double cost) { addRecord(record);
-if (delta != null) { open.deltasBySeqNo.put(record.seqNo(), delta); }
+    public void proposeDocument(DocumentRecord record, @Nullable SourceDelta delta, int recordBytes, double cost) {
+        addRecord(record);
+        if (delta != null) {
+            open.deltasBySeqNo.put(record.seqNo(), delta);
+        }
         open.recordBytes += recordBytes;
         open.cost += cost;
         if (open.recordBytes >= FULL_BATCH_BYTES) {
@@ -229,9 +232,10 @@ if (delta != null) { open.deltasBySeqNo.put(record.seqNo(), delta); }
             scheduleSeal(tickNanos + tickIntervalNanos);
         }
         Proposal proposal = open;
-// Larger batches compress better and share the cost of a Raft entry. A lone client gains nothing from waiting.
-int loadCount = Math.min(proposal.records.size(), BUSY_RECORD_COUNT);
-batchInterval = Duration.ofNanos(maxBatchInterval.toNanos() * (BUSY_RECORD_COUNT + 4L * loadCount) / (5 * BUSY_RECORD_COUNT));
+        // Larger batches compress better and share the cost of a Raft entry. A lone client gains nothing from waiting.
+        int loadCount = Math.min(proposal.records.size(), BUSY_RECORD_COUNT);
+        batchInterval = Duration.ofNanos(
+                maxBatchInterval.toNanos() * (BUSY_RECORD_COUNT + 4L * loadCount) / (5 * BUSY_RECORD_COUNT));
         open = new Proposal(nextSeqNo);
         unappended.addLast(proposal);
         if (proposal.records.isEmpty()) {
@@ -251,7 +255,8 @@ batchInterval = Duration.ofNanos(maxBatchInterval.toNanos() * (BUSY_RECORD_COUNT
                 last.seqNo(),
                 last instanceof Tick lastTick ? lastTick : null,
                 RecordCodec.encodeRecords(proposal.records, true));
-        return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch, proposal.deltasBySeqNo).encodeEntry();
+        return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch, proposal.deltasBySeqNo)
+                .encodeEntry();
     }
 
     private void appendWhenInOrder(Proposal encoded, byte[] payload) {

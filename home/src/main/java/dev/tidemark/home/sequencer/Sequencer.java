@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sequencer {
     private static final long MAX_PENDING_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 6, 128 << 20);
-    private static final long MAX_RECENT_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 192 << 20);
+    private static final long MAX_RECENT_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 48 << 20);
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
 
     /** A request is refused on arrival if it would wait for this part of the queue timeout before its first turn. */

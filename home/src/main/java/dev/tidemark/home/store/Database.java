@@ -1,20 +1,18 @@
 package dev.tidemark.home.store;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
-import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
-import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.consensus.LogPosition;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.rocksdb.Checkpoint;
@@ -48,7 +46,7 @@ final class Database implements AutoCloseable {
     private final RocksDB db;
     private final ColumnFamilyHandle metadata;
     private final ColumnFamilyHandle sources;
- private final SourceDictionaries dictionaries;
+    private final SourceDictionaries dictionaries;
 
     Database(Path directory, StoreOptions options, boolean readOnly) throws RocksDBException {
         this.directory = directory;
@@ -62,7 +60,7 @@ final class Database implements AutoCloseable {
                 : RocksDB.open(options.database, directory.toString(), descriptors, families);
         metadata = families.get(1);
         sources = families.get(2);
- dictionaries = new SourceDictionaries(db, sources, options.write);
+        dictionaries = new SourceDictionaries(db, sources, options.write);
     }
 
     /** Returns the state, or empty if no entry has been applied. */
@@ -161,7 +159,7 @@ final class Database implements AutoCloseable {
                 byte[] end = DocumentKey.encodeBound(index.id(), HashRange.HASH_COUNT);
                 batch.deleteRange(metadata, start, end);
                 batch.deleteRange(sources, start, end);
- dictionaries.deleteDictionary(batch, index.id());
+                dictionaries.deleteDictionary(batch, index.id());
             }
         }
     }
@@ -178,7 +176,8 @@ final class Database implements AutoCloseable {
                 return Optional.empty();
             }
             SourceCodec codec = dictionaries.findCodec(request.indexId(), readOptions);
- try (RangeScanner scanner = new RangeScanner(db.newIterator(metadata, readOptions), db.newIterator(sources, readOptions), codec)) {
+            try (RangeScanner scanner = new RangeScanner(
+                    db.newIterator(metadata, readOptions), db.newIterator(sources, readOptions), codec)) {
                 return Optional.of(scanner.scanRange(request, state.get()));
             }
         } finally {

@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param source null unless the document is live and its source was read
  * @param delta null unless the store keeps the source as a delta
  */
-public record DocumentState(Kind kind, long seqNo, long version, byte @Nullable [] source, @Nullable SourceDelta delta) {
+public record DocumentState(
+        Kind kind,
+        long seqNo,
+        long version,
+        byte @Nullable [] source,
+        @Nullable SourceDelta delta) {
     public static final DocumentState ABSENT = new DocumentState(Kind.ABSENT, 0, 0, null, null);
 
     /** Whether the id has never been written, holds a document, or holds a tombstone. */

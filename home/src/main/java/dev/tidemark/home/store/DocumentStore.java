@@ -112,15 +112,15 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
 
     /** Applies {@code updates}, which are consecutive and not empty, atomically. They are durable after a flush. */
     public void writeUpdates(List<StoreUpdate> updates) {
- writeEncoded(encodeUpdates(updates));
-}
+        writeEncoded(encodeUpdates(updates));
+    }
 
-/** May overlap other calls, but the state must not be reopened or replaced before the result is written. */
-EncodedUpdates encodeUpdates(List<StoreUpdate> updates) {
- return useDatabase(database -> database.encodeUpdates(updates));
-}
+    /** May overlap other calls, but the state must not be reopened or replaced before the result is written. */
+    EncodedUpdates encodeUpdates(List<StoreUpdate> updates) {
+        return useDatabase(database -> database.encodeUpdates(updates));
+    }
 
-void writeEncoded(EncodedUpdates updates) {
+    void writeEncoded(EncodedUpdates updates) {
         useDatabase(database -> {
             database.writeUpdates(state, updates);
             state = updates.state();

@@ -1,12 +1,12 @@
 package dev.tidemark.home.store;
 
 import dev.tidemark.core.catalog.Catalog;
-import java.util.LinkedHashMap;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,8 @@ import org.rocksdb.RocksDBException;
  * @param catalogs the distinct catalogs after the updates, in order
  * @param plainBytesByIndex the size of the sources that were encoded without a dictionary
  */
-record EncodedUpdates(AppliedState state, List<Catalog> catalogs, List<Change> changes, Map<Long, Long> plainBytesByIndex) {
+record EncodedUpdates(
+        AppliedState state, List<Catalog> catalogs, List<Change> changes, Map<Long, Long> plainBytesByIndex) {
     /** Finds the codec of an index. */
     interface CodecSource {
         SourceCodec findCodec(long indexId) throws RocksDBException;
@@ -30,7 +31,10 @@ record EncodedUpdates(AppliedState state, List<Catalog> catalogs, List<Change> c
     record Change(byte[] key, byte[] metadata, boolean replacesSource, byte @Nullable [] source) {}
 
     /** A document's last record, and its last record that is not a delta. */
-    private record LastRecords(DocumentRecord last, @Nullable SourceDelta delta, @Nullable DocumentRecord base) {}
+    private record LastRecords(
+            DocumentRecord last,
+            @Nullable SourceDelta delta,
+            @Nullable DocumentRecord base) {}
 
     static EncodedUpdates encodeUpdates(List<StoreUpdate> updates, CodecSource codecSource) throws RocksDBException {
         Map<DocumentKey, LastRecords> documents = collectLastRecords(updates);
@@ -51,27 +55,34 @@ record EncodedUpdates(AppliedState state, List<Catalog> catalogs, List<Change> c
                     plainBytesByIndex.merge(put.indexId(), (long) source.length, Long::sum);
                 }
             }
-            byte[] metadata = MetadataRow.ofRecord(records.last(), records.delta()).encodeValue();
+            byte[] metadata =
+                    MetadataRow.ofRecord(records.last(), records.delta()).encodeValue();
             changes.add(new Change(document.getKey().encodeKey(), metadata, records.base() != null, source));
         }
         changes.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
         List<Catalog> catalogs = new ArrayList<>();
-for (StoreUpdate update : updates) {
-  if (catalogs.isEmpty() || catalogs.getLast().seqNo() != update.state().catalog().seqNo()) { catalogs.add(update.state().catalog()); }
-}
-return new EncodedUpdates(updates.getLast().state(), catalogs, changes, plainBytesByIndex);
+        for (StoreUpdate update : updates) {
+            if (catalogs.isEmpty()
+                    || catalogs.getLast().seqNo() != update.state().catalog().seqNo()) {
+                catalogs.add(update.state().catalog());
+            }
+        }
+        return new EncodedUpdates(updates.getLast().state(), catalogs, changes, plainBytesByIndex);
     }
 
     private static Map<DocumentKey, LastRecords> collectLastRecords(List<StoreUpdate> updates) {
         Map<DocumentKey, LastRecords> documents = new LinkedHashMap<>();
         for (StoreUpdate update : updates) {
-            for (LogRecord record : update.batch() == null ? List.<LogRecord>of() : update.batch().decodeRecords()) {
+            for (LogRecord record : update.batch() == null
+                    ? List.<LogRecord>of()
+                    : update.batch().decodeRecords()) {
                 if (record instanceof DocumentRecord document) {
                     SourceDelta delta = update.deltasBySeqNo().get(document.seqNo());
                     documents.merge(
                             new DocumentKey(document.indexId(), document.id()),
                             new LastRecords(document, delta, delta == null ? document : null),
-                            (earlier, later) -> delta == null ? later : new LastRecords(document, delta, earlier.base()));
+                            (earlier, later) ->
+                                    delta == null ? later : new LastRecords(document, delta, earlier.base()));
                 }
             }
         }

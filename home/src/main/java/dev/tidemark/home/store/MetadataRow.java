@@ -1,7 +1,5 @@
 package dev.tidemark.home.store;
 
-import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.home.store.DocumentState.Kind;
 import java.io.IOException;
@@ -10,12 +8,15 @@ import java.util.Arrays;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /**
  * A value of the {@code metadata} column family: a type byte, {@code seqNo} and {@code version}, and for a delta its
  * components and the changed bytes.
  */
-record MetadataRow(Kind kind, long seqNo, long version, @Nullable SourceDelta delta, byte[] changedBytes) {
+record MetadataRow(
+        Kind kind, long seqNo, long version, @Nullable SourceDelta delta, byte[] changedBytes) {
     private static final byte WHOLE_SOURCE = 0;
     private static final byte TOMBSTONE = 1;
     private static final byte DELTA = 2;
@@ -24,13 +25,19 @@ record MetadataRow(Kind kind, long seqNo, long version, @Nullable SourceDelta de
 
     static MetadataRow ofRecord(DocumentRecord record, @Nullable SourceDelta delta) {
         return record instanceof DocumentRecord.Put put
-                ? new MetadataRow(Kind.LIVE, put.seqNo(), put.version(), delta, delta == null ? NO_BYTES : delta.copyChangedBytes(put.source()))
+                ? new MetadataRow(
+                        Kind.LIVE,
+                        put.seqNo(),
+                        put.version(),
+                        delta,
+                        delta == null ? NO_BYTES : delta.copyChangedBytes(put.source()))
                 : new MetadataRow(Kind.DELETED, record.seqNo(), record.version(), null, NO_BYTES);
     }
 
     /** Returns the source of this live document, or null unless {@code sourceValue} is the row that it rests on. */
     byte @Nullable [] restoreSource(byte @Nullable [] sourceValue, SourceCodec codec) {
-        if (sourceValue == null || SourceCodec.decodeSeqNo(sourceValue) != (delta == null ? seqNo : delta.baseSeqNo())) {
+        if (sourceValue == null
+                || SourceCodec.decodeSeqNo(sourceValue) != (delta == null ? seqNo : delta.baseSeqNo())) {
             return null;
         }
         byte[] base = codec.decodeSource(sourceValue);
@@ -72,6 +79,7 @@ record MetadataRow(Kind kind, long seqNo, long version, @Nullable SourceDelta de
             return new MetadataRow(type == TOMBSTONE ? Kind.DELETED : Kind.LIVE, seqNo, version, null, NO_BYTES);
         }
         SourceDelta delta = SourceDelta.readFrom(input, seqNo);
-        return new MetadataRow(Kind.LIVE, seqNo, version, delta, Arrays.copyOfRange(value, input.getPosition(), value.length));
+        return new MetadataRow(
+                Kind.LIVE, seqNo, version, delta, Arrays.copyOfRange(value, input.getPosition(), value.length));
     }
 }

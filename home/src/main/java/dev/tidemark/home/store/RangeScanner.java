@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.Status;
 
 /** Reads one backfill chunk from two iterators over one snapshot. It reads the sources of changed documents only. */
 final class RangeScanner implements AutoCloseable {
@@ -19,12 +18,13 @@ final class RangeScanner implements AutoCloseable {
 
     private final RocksIterator metadata;
     private final RocksIterator sources;
-private final SourceCodec codec;
+    private final SourceCodec codec;
 
     /** Whether {@code sources} is at the live document that precedes the position of {@code metadata}. */
     private boolean sourcesAdjacent;
 
-    RangeScanner(RocksIterator metadata, RocksIterator sources, SourceCodec codec) { this.codec = codec;
+    RangeScanner(RocksIterator metadata, RocksIterator sources, SourceCodec codec) {
+        this.codec = codec;
         this.metadata = metadata;
         this.sources = sources;
     }

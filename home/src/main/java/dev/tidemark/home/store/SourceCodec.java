@@ -73,14 +73,20 @@ final class SourceCodec {
 
     byte[] encodeValue(long seqNo, byte[] source) {
         if (contexts == null) {
-            return ByteBuffer.allocate(HEADER_BYTES + source.length).putLong(seqNo).put(PLAIN_FORMAT).put(source).array();
+            return ByteBuffer.allocate(HEADER_BYTES + source.length)
+                    .putLong(seqNo)
+                    .put(PLAIN_FORMAT)
+                    .put(source)
+                    .array();
         }
         byte[] value = new byte[HEADER_BYTES + Math.toIntExact(Zstd.compressBound(source.length))];
         ByteBuffer.wrap(value).putLong(seqNo).put(ZSTD_FORMAT);
         ZstdCompressCtx idle = contexts.compressors.poll();
-        ZstdCompressCtx context = idle != null ? idle : new ZstdCompressCtx().setDictID(false).loadDict(contexts.compression);
+        ZstdCompressCtx context =
+                idle != null ? idle : new ZstdCompressCtx().setDictID(false).loadDict(contexts.compression);
         try {
-            int frameLength = context.compressByteArray(value, HEADER_BYTES, value.length - HEADER_BYTES, source, 0, source.length);
+            int frameLength = context.compressByteArray(
+                    value, HEADER_BYTES, value.length - HEADER_BYTES, source, 0, source.length);
             return Arrays.copyOf(value, HEADER_BYTES + frameLength);
         } finally {
             contexts.compressors.add(context);

@@ -1,9 +1,9 @@
 package dev.tidemark.home.store;
 
 import java.io.IOException;
-import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.store.ByteArrayDataInput;
 import java.util.Arrays;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,16 +35,21 @@ public record SourceDelta(long baseSeqNo, int prefixLength, int suffixLength) {
         int minSuffixLength = Math.max(0, source.length - prefixLength - MAX_CHANGED_BYTES);
         if (minSuffixLength > maxSuffixLength
                 || !Arrays.equals(
-                        source, source.length - minSuffixLength, source.length,
-                        previousSource, previousSource.length - minSuffixLength, previousSource.length)) {
+                        source,
+                        source.length - minSuffixLength,
+                        source.length,
+                        previousSource,
+                        previousSource.length - minSuffixLength,
+                        previousSource.length)) {
             return null;
         }
         int suffixLength = minSuffixLength;
         while (suffixLength < maxSuffixLength
-                && source[source.length - 1 - suffixLength] == previousSource[previousSource.length - 1 - suffixLength]) {
+                && source[source.length - 1 - suffixLength]
+                        == previousSource[previousSource.length - 1 - suffixLength]) {
             suffixLength++;
         }
-        return new SourceDelta( earlier == null ? previous.seqNo() : earlier.baseSeqNo, prefixLength, suffixLength);
+        return new SourceDelta(earlier == null ? previous.seqNo() : earlier.baseSeqNo, prefixLength, suffixLength);
     }
 
     /** Writes the delta of the record at {@code seqNo}. */

@@ -1,6 +1,5 @@
 package dev.tidemark.home.store;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -11,6 +10,7 @@ import dev.tidemark.core.record.HashRange;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -37,8 +37,10 @@ final class SourceDictionaries {
     private final RocksDB db;
     private final ColumnFamilyHandle sources;
     private final WriteOptions writeOptions;
-    private final Cache<Long, SourceCodec> codecs =
-            Caffeine.newBuilder().maximumSize(MAX_CACHED_CODEC_COUNT).executor(Runnable::run).build();
+    private final Cache<Long, SourceCodec> codecs = Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_CODEC_COUNT)
+            .executor(Runnable::run)
+            .build();
     private final Map<Long, Long> plainBytesByIndex = new HashMap<>();
 
     SourceDictionaries(RocksDB db, ColumnFamilyHandle sources, WriteOptions writeOptions) {
@@ -81,7 +83,9 @@ final class SourceDictionaries {
         try (Slice end = new Slice(DocumentKey.encodeBound(indexId, HashRange.HASH_COUNT));
                 ReadOptions readOptions = new ReadOptions();
                 RocksIterator iterator = db.newIterator(sources, readOptions.setIterateUpperBound(end))) {
-            for (iterator.seek(DocumentKey.encodeBound(indexId, 0)); iterator.isValid() && sampleBytes < SAMPLE_BYTES; iterator.next()) {
+            for (iterator.seek(DocumentKey.encodeBound(indexId, 0));
+                    iterator.isValid() && sampleBytes < SAMPLE_BYTES;
+                    iterator.next()) {
                 byte[] source = Objects.requireNonNull(SourceCodec.PLAIN.decodeSource(iterator.value()));
                 int length = Math.min(source.length, MAX_SAMPLE_BYTES_PER_SOURCE);
                 trainer.addSample(Arrays.copyOf(source, length));
@@ -94,7 +98,10 @@ final class SourceDictionaries {
                 db.put(writeOptions, encodeKey(indexId), trainer.trainSamples());
             }
         } catch (ZstdException e) {
-            LOG.warn("cannot train a dictionary for index id {}; its sources stay uncompressed: {}", indexId, e.getMessage());
+            LOG.warn(
+                    "cannot train a dictionary for index id {}; its sources stay uncompressed: {}",
+                    indexId,
+                    e.getMessage());
         }
     }
 

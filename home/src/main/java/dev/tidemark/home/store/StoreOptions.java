@@ -1,7 +1,5 @@
 package dev.tidemark.home.store;
 
-import com.github.luben.zstd.ZstdDecompressCtx;
-import org.rocksdb.HyperClockCache;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.AbstractEventListener;
@@ -14,8 +12,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushJobInfo;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.IndexType;
-import org.rocksdb.LRUCache;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -25,15 +22,12 @@ import org.rocksdb.WriteOptions;
 final class StoreOptions implements AutoCloseable {
     private static final long MIB = 1 << 20;
     private static final int MEMTABLE_COUNT = 3;
-private static final int BLOCK_BYTES = 4096;
-private static final int LEVEL0_FILE_COUNT = 6;
-private static final int LEVEL_SIZE_RATIO = 5;
+    private static final int BLOCK_BYTES = 4096;
+    private static final int LEVEL0_FILE_COUNT = 6;
+    private static final int LEVEL_SIZE_RATIO = 5;
 
     static {
-        // RocksDB's library exports another version of zstd. The zstd binding resolves its symbols once, in whichever
-        // loaded library has them, so it must do that first: contexts of one version misread dictionaries of the other.
-        new ZstdDecompressCtx().close();
-        RocksDB.loadLibrary();
+        RocksLibrary.loadLibrary();
     }
 
     private final List<AbstractNativeReference> resources = new ArrayList<>();
@@ -46,7 +40,7 @@ private static final int LEVEL_SIZE_RATIO = 5;
     final WriteOptions write = register(new WriteOptions()).setDisableWAL(true);
 
     final ReadOptions read = register(new ReadOptions());
-final ReadOptions durableRead = register(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
+    final ReadOptions durableRead = register(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
     final FlushOptions backgroundFlush =
             register(new FlushOptions()).setWaitForFlush(false).setAllowWriteStall(true);
 
@@ -75,10 +69,12 @@ final ReadOptions durableRead = register(new ReadOptions()).setReadTier(ReadTier
                 .setKeepLogFileNum(3)
                 .setMaxLogFileSize(16 * MIB);
         long memtableBytes = Math.min(memoryBytes / 10, 128 * MIB);
-        Cache blockCache = register(new HyperClockCache(memoryBytes - MEMTABLE_COUNT * (memtableBytes * 3 / 2), BLOCK_BYTES, -1, false));
+        Cache blockCache = register(
+                new HyperClockCache(memoryBytes - MEMTABLE_COUNT * (memtableBytes * 3 / 2), BLOCK_BYTES, -1, false));
         metadata = createFamilyOptions(memtableBytes / 2, new BlockBasedTableConfig().setBlockCache(blockCache));
         // Only a live document's source is looked up, so the last level needs no filters.
-        sources = createFamilyOptions(memtableBytes, new BlockBasedTableConfig().setNoBlockCache(true)).setOptimizeFiltersForHits(true);
+        sources = createFamilyOptions(memtableBytes, new BlockBasedTableConfig().setNoBlockCache(true))
+                .setOptimizeFiltersForHits(true);
     }
 
     private ColumnFamilyOptions createFamilyOptions(long memtableBytes, BlockBasedTableConfig tableConfig) {
@@ -93,7 +89,8 @@ final ReadOptions durableRead = register(new ReadOptions()).setReadTier(ReadTier
                 .setLevel0StopWritesTrigger(8 * LEVEL0_FILE_COUNT)
                 .setMaxBytesForLevelBase(16 * memtableBytes)
                 .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
-                .setTableFormatConfig(tableConfig.setBlockSize(BLOCK_BYTES).setFilterPolicy(register(new BloomFilter(10))));
+                .setTableFormatConfig(
+                        tableConfig.setBlockSize(BLOCK_BYTES).setFilterPolicy(register(new BloomFilter(10))));
     }
 
     private <T extends AbstractNativeReference> T register(T resource) {

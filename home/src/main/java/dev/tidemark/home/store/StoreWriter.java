@@ -1,7 +1,7 @@
 package dev.tidemark.home.store;
 
-import dev.tidemark.core.Futures;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import java.time.Duration;
@@ -20,7 +20,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * in order. Thread-safe for one submitting thread at a time.
  */
 public final class StoreWriter implements AutoCloseable {
-    private static final int MAX_QUEUED_BYTES = (int) Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
+    private static final int MAX_QUEUED_BYTES =
+            (int) Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
     private static final int FULL_GROUP_BYTES = Math.min(MAX_QUEUED_BYTES / 8, 4 << 20);
     private static final int UPDATE_OVERHEAD_BYTES = 256;
 
@@ -48,7 +49,9 @@ public final class StoreWriter implements AutoCloseable {
 
     /** Queues {@code update}, and blocks while the queue is full. */
     public void submitUpdate(StoreUpdate update) {
-        long recordBytes = update.batch() == null ? 0 : RecordCodec.getDecodedSize(update.batch().payload());
+        long recordBytes = update.batch() == null
+                ? 0
+                : RecordCodec.getDecodedSize(update.batch().payload());
         int byteCount = (int) Math.min(UPDATE_OVERHEAD_BYTES + recordBytes, MAX_QUEUED_BYTES / 2);
         queueCapacity.acquireUninterruptibly(byteCount);
         synchronized (this) {
@@ -76,7 +79,8 @@ public final class StoreWriter implements AutoCloseable {
     }
 
     private synchronized void sealGroupIfStartsWith(StoreUpdate update) {
-        if (!group.isEmpty() && group.getFirst().state().position().equals(update.state().position())) {
+        if (!group.isEmpty()
+                && group.getFirst().state().position().equals(update.state().position())) {
             sealGroup();
         }
     }
@@ -90,7 +94,8 @@ public final class StoreWriter implements AutoCloseable {
         }
         group = new ArrayList<>();
         groupBytes = 0;
-        CompletableFuture<EncodedUpdates> encoded = CompletableFuture.supplyAsync(() -> store.encodeUpdates(updates), encoders);
+        CompletableFuture<EncodedUpdates> encoded =
+                CompletableFuture.supplyAsync(() -> store.encodeUpdates(updates), encoders);
         loop.execute(() -> {
             try {
                 runIfUsable(() -> store.writeEncoded(encoded.join()));

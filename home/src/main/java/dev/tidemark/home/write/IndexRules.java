@@ -1,7 +1,7 @@
 package dev.tidemark.home.write;
 
-import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
@@ -14,7 +14,7 @@ final class IndexRules {
     private final boolean recreateAllowed;
     private final List<Schema> schemas;
     private final long newestGenerationSeqNo;
-private final long maxDocumentBytes;
+    private final long maxDocumentBytes;
     private final int maxNestingDepth;
 
     IndexRules(IndexMetadata index, Settings settings) {
@@ -28,8 +28,11 @@ private final long maxDocumentBytes;
                 .map(generation -> Schema.of(generation.layout()))
                 .distinct()
                 .toList();
-        newestGenerationSeqNo = index.generations().stream().mapToLong(Generation::beginSeqNo).max().orElseThrow();
-maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
+        newestGenerationSeqNo = index.generations().stream()
+                .mapToLong(Generation::beginSeqNo)
+                .max()
+                .orElseThrow();
+        maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
         maxNestingDepth = settings.get(CoreSettings.MAX_NESTING_DEPTH);
     }
 
@@ -60,10 +63,10 @@ maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
             throw ApiException.illegalArgument("document [" + id + "] has " + source.length
                     + " bytes, over the limit of " + maxDocumentBytes + " (setting [limits.max_document_bytes])");
         }
-        }
+    }
 
-private void validateMembers(String id, byte[] source) {
-for (Schema schema : schemas) {
+    private void validateMembers(String id, byte[] source) {
+        for (Schema schema : schemas) {
             schema.validateSource(id, source, maxNestingDepth);
         }
     }

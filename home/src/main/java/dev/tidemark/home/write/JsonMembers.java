@@ -1,15 +1,15 @@
 package dev.tidemark.home.write;
 
-import org.apache.lucene.util.BitUtil;
 import dev.tidemark.core.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.BitUtil;
 
 /** Splits an object in UTF-8 JSON, which must already have been checked as well-formed, without parsing its values. */
 final class JsonMembers {
-private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long LOW_BITS = 0x0101010101010101L;
 
     /** One member: its quoted name starts at {@code start}, and its value ends before {@code end}. */
     record Member(byte[] json, String name, int start, int valueStart, int end) {
@@ -67,7 +67,8 @@ private static final long LOW_BITS = 0x0101010101010101L;
     private static int skipString(byte[] json, int start) {
         int position = start + 1;
         while (true) {
-            while (position + Long.BYTES <= json.length && !hasQuoteOrEscape((long) BitUtil.VH_LE_LONG.get(json, position))) {
+            while (position + Long.BYTES <= json.length
+                    && !hasQuoteOrEscape((long) BitUtil.VH_LE_LONG.get(json, position))) {
                 position += Long.BYTES;
             }
             while (json[position] != '"' && json[position] != '\\') {

@@ -1,6 +1,5 @@
 package dev.tidemark.home.write;
 
-import dev.tidemark.home.store.SourceDelta;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.api.WriteCondition.VersionType;
@@ -10,6 +9,7 @@ import dev.tidemark.home.api.WriteResult.Outcome;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentState.Kind;
+import dev.tidemark.home.store.SourceDelta;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -121,7 +121,12 @@ public final class ParsedWrite {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }
         index.validateMerged(key.id(), merged, body.patch(), current.seqNo());
-        return new Resolution.Changed(key, Outcome.UPDATED, computeVersion(current), merged.source(), SourceDelta.findDelta(current, merged.source()));
+        return new Resolution.Changed(
+                key,
+                Outcome.UPDATED,
+                computeVersion(current),
+                merged.source(),
+                SourceDelta.findDelta(current, merged.source()));
     }
 
     /** Returns the version after this write, or throws the conflict of an external version. */

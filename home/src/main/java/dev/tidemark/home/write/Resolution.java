@@ -15,8 +15,12 @@ public sealed interface Resolution {
     record Unchanged(WriteResult result) implements Resolution {}
 
     /** The write emits a record: a put of {@code source}, or a tombstone if that is null. */
-    record Changed(DocumentKey key, Outcome outcome, long version, byte @Nullable [] source, @Nullable SourceDelta delta)
-            implements Resolution {
+    record Changed(
+            DocumentKey key,
+            Outcome outcome,
+            long version,
+            byte @Nullable [] source,
+            @Nullable SourceDelta delta) implements Resolution {
         Changed(DocumentKey key, Outcome outcome, long version, byte @Nullable [] source) {
             this(key, outcome, version, source, null);
         }

@@ -1,12 +1,11 @@
 package dev.tidemark.home.write;
 
-import tools.jackson.core.util.ByteArrayBuilder;
-import java.util.Arrays;
 import dev.tidemark.core.Json;
 import dev.tidemark.home.write.JsonMembers.Member;
-import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import tools.jackson.core.util.ByteArrayBuilder;
 
 /**
  * Merges a partial document into a source, as OpenSearch does: objects merge recursively, any other value replaces
@@ -22,7 +21,7 @@ final class SourceMerger {
     record Merged(byte[] source, boolean changed, boolean nested) {}
 
     private final ByteArrayBuilder output;
-private boolean nested;
+    private boolean nested;
     private boolean changed;
 
     private SourceMerger(int capacity) {
@@ -48,7 +47,7 @@ private boolean nested;
                 writeValue(member);
             } else if (member.isObject() && replacement.isObject()) {
                 nested = true;
-mergeObject(source, member.valueStart(), patch, replacement.valueStart());
+                mergeObject(source, member.valueStart(), patch, replacement.valueStart());
             } else {
                 changed = changed || !haveEqualValues(member, replacement);
                 writeValue(replacement);
@@ -75,13 +74,19 @@ mergeObject(source, member.valueStart(), patch, replacement.valueStart());
 
     private static boolean haveEqualValues(Member first, Member second) {
         byte[] firstValue = first.copyValue();
-byte[] secondValue = second.copyValue();
-return Arrays.equals(firstValue, secondValue) || (!(isNaturalNumber(firstValue) && isNaturalNumber(secondValue)) && Json.MAPPER.readTree(firstValue).equals(Json.MAPPER.readTree(secondValue)));
-}
+        byte[] secondValue = second.copyValue();
+        return Arrays.equals(firstValue, secondValue)
+                || (!(isNaturalNumber(firstValue) && isNaturalNumber(secondValue))
+                        && Json.MAPPER.readTree(firstValue).equals(Json.MAPPER.readTree(secondValue)));
+    }
 
-/** JSON has one spelling in digits alone for each such number. */
-private static boolean isNaturalNumber(byte[] value) {
-for (byte digit : value) { if (digit < '0' || digit > '9') { return false; } }
-return true;
-}
+    /** JSON has one spelling in digits alone for each such number. */
+    private static boolean isNaturalNumber(byte[] value) {
+        for (byte digit : value) {
+            if (digit < '0' || digit > '9') {
+                return false;
+            }
+        }
+        return true;
+    }
 }

@@ -25,6 +25,8 @@ import dev.tidemark.home.api.GetReplicationRequest;
 import dev.tidemark.home.api.RebuildStatus;
 import dev.tidemark.home.api.RebuildStatus.State;
 import dev.tidemark.home.api.ReplicationStatus;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.transport.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,6 +85,22 @@ class RebuildTest {
         List.of("us", "us", "eu").forEach(this::reportReady);
         assertThat(getStatus().state()).isEqualTo(State.ACTIVE);
         assertThat(getIndex().generations()).containsExactly(target);
+    }
+
+    @Test
+    void validatesTheUnchangedMembersOfAnUpdateWhereTheyMayBeInvalid() {
+        home.call(new WriteRequest(List.of(Writes.createIndexWrite("old", "{'count':'many'}"))));
+        beginRebuild("{'mappings':{'properties':{'count':{'type':'long'},'point':{'type':'geo_point'}}}}");
+
+        assertThat(home.call(new WriteRequest(List.of(
+                                Writes.createUpdate("old", "{'doc':{'other':1}}"),
+                                Writes.createIndexWrite("new", "{'point':{'geohash':'u'}}"),
+                                Writes.createUpdate("new", "{'doc':{'point':{'lat':1,'lon':2}}}"),
+                                Writes.createUpdate("new", "{'doc':{'count':'many'}}"),
+                                Writes.createUpdate("new", "{'doc':{'count':1}}"))))
+                        .results())
+                .extracting(WriteResult::getHttpStatus)
+                .containsExactly(400, 201, 400, 400, 200);
     }
 
     @Test

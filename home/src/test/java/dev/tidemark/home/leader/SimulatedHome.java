@@ -214,7 +214,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     @Override
     public DocumentState readDocument(DocumentKey key, boolean withSource) {
         DocumentState state = documents.getOrDefault(key, DocumentState.ABSENT);
-        return withSource ? state : new DocumentState(state.kind(), state.seqNo(), state.version(), null, state.delta());
+        return withSource
+                ? state
+                : new DocumentState(state.kind(), state.seqNo(), state.version(), null, state.delta());
     }
 
     @Override

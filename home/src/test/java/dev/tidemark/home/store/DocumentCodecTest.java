@@ -1,13 +1,13 @@
 package dev.tidemark.home.store;
 
-import java.util.Random;
-import java.util.List;
-import java.io.ByteArrayOutputStream;
-import dev.tidemark.core.record.DocumentRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
@@ -49,12 +49,15 @@ class DocumentCodecTest {
             source = edited.toByteArray();
             SourceDelta delta = SourceDelta.findDelta(state, source);
             baseValue = delta == null ? SourceCodec.PLAIN.encodeValue(seqNo, source) : baseValue;
-            MetadataRow row = MetadataRow.decodeValue(MetadataRow.ofRecord(new DocumentRecord.Put(seqNo, 1, "id", Long.MAX_VALUE - seqNo, source), delta).encodeValue());
+            MetadataRow row = MetadataRow.decodeValue(
+                    MetadataRow.ofRecord(new DocumentRecord.Put(seqNo, 1, "id", Long.MAX_VALUE - seqNo, source), delta)
+                            .encodeValue());
             state = row.toState(row.restoreSource(baseValue, SourceCodec.PLAIN));
 
             assertThat(state.source()).isEqualTo(source);
             assertThat(List.of(state.seqNo(), state.version())).containsExactly(seqNo, Long.MAX_VALUE - seqNo);
-            assertThat(row.restoreSource(SourceCodec.PLAIN.encodeValue(seqNo + 1, source), SourceCodec.PLAIN)).isNull();
+            assertThat(row.restoreSource(SourceCodec.PLAIN.encodeValue(seqNo + 1, source), SourceCodec.PLAIN))
+                    .isNull();
         }
     }
 }

@@ -1,9 +1,5 @@
 package dev.tidemark.home.store;
 
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.tidemark.home.write.Resolution;
-import dev.tidemark.home.api.WriteResult;
 import static dev.tidemark.home.TestTopology.TOPOLOGY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,8 +15,10 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.write.Resolution;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -120,8 +120,12 @@ class DocumentStoreTest {
         assertThat(states.values()).anyMatch(state -> state.delta() != null);
         assertScanMatches(store, 0);
         assertScanMatches(store, seqNo - 1_000);
-        states.forEach((id, state) -> assertThat(store.readDocument(new DocumentKey(INDEX_ID, id), true).source()).isEqualTo(state.source()));
-        long sourceBytes = states.values().stream().mapToLong(DocumentState::getSourceLength).sum();
+        states.forEach((id, state) -> assertThat(
+                        store.readDocument(new DocumentKey(INDEX_ID, id), true).source())
+                .isEqualTo(state.source()));
+        long sourceBytes = states.values().stream()
+                .mapToLong(DocumentState::getSourceLength)
+                .sum();
         assertThat(findLargestTableFile().toFile().length()).isLessThan(sourceBytes * 4 / 5);
         assertThat(corruptions).isEmpty();
     }
@@ -132,10 +136,12 @@ class DocumentStoreTest {
         DocumentState previous = states.getOrDefault(id, DocumentState.ABSENT);
         String text = previous.source() != null && random.nextInt(3) > 0
                 ? new String(previous.source(), UTF_8).replaceFirst("\\d+", Integer.toString(version))
-                : "{\"version\":" + version + ",\"n\":" + random.longs(100).boxed().toList() + "}";
+                : "{\"version\":" + version + ",\"n\":"
+                        + random.longs(100).boxed().toList() + "}";
         byte[] source = random.nextInt(10) == 0 ? null : text.getBytes(UTF_8);
         SourceDelta delta = source == null ? null : SourceDelta.findDelta(previous, source);
-        Resolution.Changed change = new Resolution.Changed(new DocumentKey(INDEX_ID, id), WriteResult.Outcome.UPDATED, version, source, delta);
+        Resolution.Changed change = new Resolution.Changed(
+                new DocumentKey(INDEX_ID, id), WriteResult.Outcome.UPDATED, version, source, delta);
         DocumentRecord record = change.createRecord(++seqNo);
         states.put(id, change.createState(seqNo));
         expected.put(id, record);

@@ -15,7 +15,8 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 class SourceMergerTest {
-    private static final List<String> STRINGS = List.of("", "a", "é}", "\"", "\\", "], {\n", "0123456789\"0123456\\", "\\\"");
+    private static final List<String> STRINGS =
+            List.of("", "a", "é}", "\"", "\\", "], {\n", "0123456789\"0123456\\", "\\\"");
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
