@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /** The settings of the Raft log. */
 public final class ConsensusSettings {
-    /** The shortest silence of the leader after which a follower campaigns. Failover takes one to three times this. */
+    /** The silence of the leader after which a follower campaigns; up to 2.5 times this if it answers heartbeats. */
     public static final Setting<Duration> ELECTION_TIMEOUT = new Setting<>("raft.election_timeout", "400ms", text -> {
         Duration timeout = Units.parseDuration(text);
         if (timeout.compareTo(Duration.ofMillis(100)) < 0 || timeout.compareTo(Duration.ofSeconds(10)) > 0) {

@@ -23,8 +23,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,13 +117,7 @@ public final class GuardedRpcType implements RpcType {
             if (hooks.isSkippedVoter().test(MemberId.parseId(voter.toString()).node())) {
                 throw new IOException(voter + " is not responsive");
             }
-            try {
-                return services.requestVote(request);
-            } catch (StatusRuntimeException e) {
-                // gRPC would otherwise delay its next connection attempt by up to two minutes.
-                services.handleException(voter, e, e.getStatus().getCode() == Status.Code.UNAVAILABLE);
-                throw e;
-            }
+            return VoteConnections.requestVote(services, request);
         }
     }
 }

@@ -24,6 +24,7 @@ final class MemberGuard {
     private final RaftPeerId peerId;
     private final RaftGroupId groupId;
     private volatile @Nullable Floors floors;
+    private volatile long contactNanos = System.nanoTime();
     private volatile CompletableFuture<?> previousAppends = CompletableFuture.completedFuture(null);
 
     MemberGuard(RaftPeerId peerId, RaftGroupId groupId) {
@@ -43,6 +44,11 @@ final class MemberGuard {
     @Nullable
     Floors getFloors() {
         return floors;
+    }
+
+    /** Returns when this member last heard a leader or granted a vote. */
+    long getContactNanos() {
+        return contactNanos;
     }
 
     /** Checks a vote request that this member receives or sends. */
@@ -79,9 +85,16 @@ final class MemberGuard {
      */
     synchronized RequestVoteReplyProto requestVote(RaftServer server, RequestVoteRequestProto request)
             throws IOException {
+        if (request.getCandidateTerm() == VoteConnections.PROBE_TERM) {
+            return RequestVoteReplyProto.getDefaultInstance();
+        }
         checkAddressee(request.getServerRequest());
         checkCandidate(request);
-        return server.requestVote(request);
+        RequestVoteReplyProto reply = server.requestVote(request);
+        if (reply.getServerReply().getSuccess()) {
+            contactNanos = System.nanoTime();
+        }
+        return reply;
     }
 
     synchronized CompletableFuture<AppendEntriesReplyProto> appendEntries(
@@ -90,6 +103,7 @@ final class MemberGuard {
         if (!current.allowsLeader(request.getLeaderTerm())) {
             return CompletableFuture.completedFuture(buildStaleLeaderReply(request, current.term()));
         }
+        contactNanos = System.nanoTime();
         // Without a previous entry, Ratis would commit a local entry that it has not matched against the leader's.
         CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(
                 request.hasPreviousLog()

@@ -232,6 +232,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             recovered = true;
             stopRecovery();
         }
+        current.maybeCampaign();
         leaderDuties.checkLeadership(current);
     }
 

@@ -62,6 +62,8 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     private final StateMachineDriver driver;
     private final CheckpointFetcher checkpointFetcher;
     private final MemberGuard guard;
+    private final LeaderWatchdog watchdog;
+    private final VoteConnections voteConnections;
     private final RatisStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -96,6 +98,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         RaftPeerId peerId = RaftPeerId.valueOf(identity.id().toString());
         RaftGroupId groupId = RaftGroupId.valueOf(group.id());
         guard = new MemberGuard(peerId, groupId);
+        watchdog = new LeaderWatchdog(context);
         stateMachine = new RatisStateMachine(driver, durablePosition, this);
         server = RaftServer.newBuilder()
                 .setServerId(peerId)
@@ -112,6 +115,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                         new GuardedRpcType.Hooks(guard, this::isSkippedVoter, this)))
                 .build();
         division = server.getDivision(groupId);
+        voteConnections = new VoteConnections(division);
     }
 
     void startServer() throws IOException {
@@ -145,6 +149,14 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     Optional<String> findLeader() {
         return Optional.ofNullable(division.getInfo().getLeaderId())
                 .map(id -> MemberId.parseId(id.toString()).node());
+    }
+
+    /** Starts a pre-vote if the leader has failed. Called on the loop only. */
+    void maybeCampaign() {
+        voteConnections.maybeProbeMembers(context.endpoint()::isResponsive);
+        if (watchdog.pollCampaign(findLeader().orElse(null), guard.getContactNanos()) && getFloors() != null) {
+            LeaderWatchdog.startPreVote(division);
+        }
     }
 
     long getTerm() {

@@ -1,0 +1,76 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.transport.RoleContext;
+import java.lang.reflect.Method;
+import java.util.List;
+import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a follower to campaign as soon as its leader has been silent for the election timeout. Ratis checks that only
+ * once per timeout, and waits as long again after a refused campaign. The leader must also have stopped answering the
+ * transport's heartbeats, which a slow disk or a busy Raft thread does not delay. Confined to the loop.
+ */
+final class LeaderWatchdog {
+    private static final int MAX_CAMPAIGN_COUNT = 3;
+
+    private final RoleContext context;
+    private final long timeoutNanos;
+    private @Nullable String lastLeader;
+    private long contactNanos;
+    private int campaignCount;
+
+    LeaderWatchdog(RoleContext context) {
+        this.context = context;
+        timeoutNanos =
+                context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).toNanos();
+    }
+
+    /**
+     * Returns whether to campaign now.
+     *
+     * @param leader null while none is known, as after a refused campaign
+     * @param lastContactNanos when this member last heard a leader or granted a vote
+     */
+    boolean pollCampaign(@Nullable String leader, long lastContactNanos) {
+        lastLeader = leader != null ? leader : lastLeader;
+        if (lastContactNanos != contactNanos) {
+            contactNanos = lastContactNanos;
+            campaignCount = 0;
+        }
+        String silentLeader = lastLeader;
+        if (silentLeader == null
+                || context.endpoint().isResponsive(silentLeader)
+                || campaignCount == MAX_CAMPAIGN_COUNT) {
+            return false;
+        }
+        List<String> followers = context.getTopology().listLogNodes().stream()
+                .filter(node -> !node.equals(silentLeader))
+                .toList();
+        // The followers take turns, a quarter of the timeout apart, so that they do not split the vote.
+        int turn = campaignCount * followers.size()
+                + Math.max(0, followers.indexOf(context.node().name()));
+        if (context.loop().getNanoTime() - contactNanos < timeoutNanos + turn * timeoutNanos / 4) {
+            return false;
+        }
+        campaignCount++;
+        return true;
+    }
+
+    /** Does what Ratis's own timeout does. Its public call would skip the pre-vote, and could depose a healthy leader. */
+    static void startPreVote(RaftServer.Division division) {
+        try {
+            Method method = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+            method.setAccessible(true);
+            synchronized (division) {
+                if (division.getInfo().isFollower()
+                        && division.getInfo().getLifeCycleState().isRunning()
+                        && division.getRaftConf().getPeer(division.getId()) != null) {
+                    method.invoke(division, false);
+                }
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot call RaftServerImpl.changeToCandidate in this version of Ratis", e);
+        }
+    }
+}

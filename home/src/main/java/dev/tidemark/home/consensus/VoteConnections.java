@@ -1,0 +1,85 @@
+package dev.tidemark.home.consensus;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.apache.ratis.grpc.server.GrpcServices;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a follower connected to the other members. Ratis connects only to campaign, and the first connection of a process
+ * takes so long that a second follower campaigns meanwhile. Confined to the loop.
+ */
+final class VoteConnections {
+    /** The term of a vote request that only opens the connection. {@link MemberGuard} answers it. */
+    static final long PROBE_TERM = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(VoteConnections.class);
+    private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final RaftServer.Division division;
+    private final AtomicBoolean probing = new AtomicBoolean();
+    private long nextProbeNanos = System.nanoTime();
+
+    VoteConnections(RaftServer.Division division) {
+        this.division = division;
+    }
+
+    /** Sends {@code request} to its addressee. Blocks. */
+    static RequestVoteReplyProto requestVote(GrpcServices services, RequestVoteRequestProto request)
+            throws IOException {
+        try {
+            return services.requestVote(request);
+        } catch (StatusRuntimeException e) {
+            // gRPC would otherwise delay its next connection attempt by up to two minutes.
+            RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+            services.handleException(voter, e, e.getStatus().getCode() == Status.Code.UNAVAILABLE);
+            throw e;
+        }
+    }
+
+    /** Probes each member for whose node name {@code isResponsive} holds, if a probe is due. */
+    void maybeProbeMembers(Predicate<String> isResponsive) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextProbeNanos < 0 || !division.getInfo().isFollower() || !probing.compareAndSet(false, true)) {
+            return;
+        }
+        nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+        List<RaftPeerId> members = division.getRaftConf().getCurrentPeers().stream()
+                .map(RaftPeer::getId)
+                .filter(id -> !id.equals(division.getId())
+                        && isResponsive.test(MemberId.parseId(id.toString()).node()))
+                .toList();
+        Thread.startVirtualThread(() -> {
+            members.forEach(this::probeMember);
+            probing.set(false);
+        });
+    }
+
+    private void probeMember(RaftPeerId member) {
+        RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(division.getId().toByteString())
+                        .setReplyId(member.toByteString()))
+                .setCandidateTerm(PROBE_TERM)
+                .setPreVote(true)
+                .build();
+        try {
+            var _ = requestVote(GuardedRpcType.getServices(division.getRaftServer()), request);
+        } catch (IOException | RuntimeException e) {
+            // Either server may be closing.
+            LOG.debug("cannot connect to member {}: {}", member, e.toString());
+        }
+    }
+}
