@@ -1,5 +1,8 @@
 package dev.tidemark.index;
 
+import dev.tidemark.index.runtime.LiveDelayMonitor;
+import dev.tidemark.index.runtime.BulkExecutor;
+import java.lang.management.ManagementFactory;
 import dev.tidemark.channel.RelayChannelClient;
 import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
@@ -55,9 +58,10 @@ public final class IndexRole implements ShardViews, AutoCloseable {
 
     private IndexRole(RoleContext context, Path directory) throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        IndexExecutors executors = new IndexExecutors(
+        LiveDelayMonitor liveDelays = new LiveDelayMonitor(context.loop(), this::executeSearchProbe);
+IndexExecutors executors = new IndexExecutors(
                 createPool("index-live-", Math.max(4, coreCount), () -> {}),
-                createPool("index-bulk-", coreCount, ThreadPriority::lowerCurrentThread),
+                createBulkExecutor(context, coreCount, liveDelays),
                 createPool("index-disk-", DISK_THREAD_COUNT, () -> {}));
         IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
         storage = new LuceneNodeStorage(directory, metrics);
@@ -69,8 +73,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 context,
                 storage,
                 RelayChannelClient.start(context),
-                new BackfillClient(context)::fetchFromHome,
-                executors,
+                new BackfillClient(context)::fetchFromHome, executors, liveDelays,
                 metrics);
         replicas = new ReplicaManager(
                 services,
@@ -137,6 +140,20 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
         pools.forEach(ExecutorService::shutdown);
+    }
+
+    private Executor createBulkExecutor(RoleContext context, int coreCount, LiveDelayMonitor liveDelays) {
+        BulkExecutor executor = new BulkExecutor(context.loop(), createPool("index-bulk-", coreCount, ThreadPriority::lowerCurrentThread), coreCount, liveDelays, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+        Gauge.builder("tidemark.backfill.cpu.limit", executor, BulkExecutor::getLimitCores)
+                .description("The cores that backfills may use on this node")
+                .register(context.metrics());
+        return executor;
+    }
+
+    private void executeSearchProbe(Runnable probe) {
+        // The constructor assigns searchService before it starts the warm-up.
+        Executor executor = warmedUp.isDone() ? searchService.getExecutor() : Runnable::run;
+        executor.execute(probe);
     }
 
     /** The callers bound the queue: one step per subscription, one window of chunks, a few file tasks per replica. */

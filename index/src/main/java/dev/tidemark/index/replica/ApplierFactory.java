@@ -1,5 +1,6 @@
 package dev.tidemark.index.replica;
 
+import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.core.catalog.Generation;
@@ -57,8 +58,8 @@ record ApplierFactory(
                 ? null
                 : new Backfill(
                         createBackfillEnvironment(), scope, shard, selectSource(progress), writer, progress, empty);
-        ShardApplier.Environment environment = new ShardApplier.Environment(
-                services.channel(), services.executors().live(), services.metrics());
+        ChannelClient channel = services.liveDelays().monitorClient(services.channel(), () -> backfill == null || backfill.getProgress().isComplete());
+ShardApplier.Environment environment = new ShardApplier.Environment(channel, services.executors().live(), services.metrics());
         return new ShardApplier(
                 environment, scope, new ShardFilter(shard.indexId(), getRange()), writer, start, backfill, owner);
     }

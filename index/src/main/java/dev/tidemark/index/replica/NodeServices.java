@@ -1,5 +1,6 @@
 package dev.tidemark.index.replica;
 
+import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.index.backfill.ChunkSource;
 import dev.tidemark.index.runtime.IndexExecutors;
@@ -17,5 +18,5 @@ public record NodeServices(
         NodeStorage storage,
         ChannelClient channel,
         ChunkSource homeChunks,
-        IndexExecutors executors,
+        IndexExecutors executors, LiveDelayMonitor liveDelays,
         IndexMetrics metrics) {}

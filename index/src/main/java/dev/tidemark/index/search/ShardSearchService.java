@@ -1,5 +1,6 @@
 package dev.tidemark.index.search;
 
+import java.util.concurrent.Executor;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.ShardId;
@@ -86,6 +87,11 @@ public final class ShardSearchService implements AutoCloseable {
         context.endpoint().onRequest(ShardGetRequest.class, Runnable::run, (_, request) -> service.handleGet(request));
         context.endpoint().onMessage(SearchCancellation.class, Runnable::run, service::handleCancellation);
         return service;
+    }
+
+    /** Returns the pool on which searches run. */
+    public Executor getExecutor() {
+        return pool;
     }
 
     /** Executes {@code request} on the calling thread, serializes the response, and discards it. */

@@ -1,5 +1,6 @@
 package dev.tidemark.index.simulation;
 
+import dev.tidemark.index.runtime.LiveDelayMonitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.backfill.BackfillChunk;
@@ -115,7 +116,7 @@ final class SimulatedRegion implements AutoCloseable {
                 storage,
                 relay.createClient(loop),
                 request -> fetchFromHome(loop, request),
-                new IndexExecutors(createExecutor(loop, 20), createExecutor(loop, 300), createExecutor(loop, 60)),
+                new IndexExecutors(createExecutor(loop, 20), createExecutor(loop, 300), createExecutor(loop, 60)), new LiveDelayMonitor(loop, loop),
                 metrics);
         relay.statusesByNode.put(node, new LinkedHashMap<>());
         relay.liveNodes.add(node);

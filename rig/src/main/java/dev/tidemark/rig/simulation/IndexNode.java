@@ -1,5 +1,6 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.RelayChannelClient;
 import dev.tidemark.channel.backfill.BackfillClient;
@@ -61,8 +62,7 @@ final class IndexNode {
                         history,
                         filter,
                         checkers.order().checkStream(spec.name(), afterSeqNo, filter, listener)),
-                new BackfillClient(context)::fetchFromHome,
-                executors,
+                new BackfillClient(context)::fetchFromHome, executors, new LiveDelayMonitor(context.loop(), context.loop()),
                 IndexMetrics.registerMeters(context.metrics()));
         manager = new ReplicaManager(services, storage.listShards(), listener -> new CheckedLink(context, listener));
         context.endpoint()

@@ -1,0 +1,119 @@
+package dev.tidemark.index.runtime;
+
+import dev.tidemark.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * Starts bulk tasks in order, within the CPU limit of a {@link BulkCpuController}. A task is charged its thread's CPU
+ * time when it ends. The callers bound the queue. Thread-safe; the state is confined to the event loop.
+ */
+public final class BulkExecutor implements Executor {
+    private static final Duration TIMER_INTERVAL = Duration.ofMillis(20);
+    private static final long CONTROL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+    private static final double BURST_NANOS = 1e8;
+    private static final double NANOS_PER_SECOND = 1e9;
+
+    /** The delays of the work that has priority. Called on the event loop, and only while there are bulk tasks. */
+    public interface LiveDelays {
+        /** Starts one measurement of the time that a search waits. */
+        void startSearchProbe();
+
+        /** Returns the mean of those measurements since the last call. */
+        long pollSearchWaitNanos();
+
+        /** Returns the longest apply delay of a serving shard since the last call. */
+        long pollApplyDelayNanos();
+    }
+
+    private final EventLoop loop;
+    private final Executor pool;
+    private final LiveDelays delays;
+    private final LongSupplier threadCpuNanos;
+    private final BulkCpuController controller;
+    private final Queue<Runnable> queue = new ArrayDeque<>();
+    private int runningCount;
+    private boolean timerScheduled;
+    private double budgetNanos;
+    private long refillNanos;
+    private long intervalStartNanos;
+    private long intervalCpuNanos;
+
+    /** {@code threadCpuNanos} returns the CPU time of the calling thread. */
+    public BulkExecutor(EventLoop loop, Executor pool, int coreCount, LiveDelays delays, LongSupplier threadCpuNanos) {
+        this.loop = loop;
+        this.pool = pool;
+        this.delays = delays;
+        this.threadCpuNanos = threadCpuNanos;
+        controller = new BulkCpuController(coreCount);
+        refillNanos = loop.getNanoTime();
+        intervalStartNanos = refillNanos;
+    }
+
+    /** Returns the cores that bulk tasks may use. On another thread than the loop's, the value may be outdated. */
+    public double getLimitCores() {
+        return controller.getLimitCores();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(() -> {
+            queue.add(task);
+            startTasks();
+        });
+    }
+
+    private void startTasks() {
+        long nowNanos = loop.getNanoTime();
+        if (nowNanos - intervalStartNanos >= CONTROL_INTERVAL_NANOS) {
+            closeInterval(nowNanos);
+        }
+        double limitCores = getLimitCores();
+        budgetNanos = Math.min(limitCores * BURST_NANOS, budgetNanos + limitCores * (double) (nowNanos - refillNanos));
+        refillNanos = nowNanos;
+        // One more thread than cores, because a task also waits for locks, the disk and a core.
+        while (!queue.isEmpty() && budgetNanos >= 0 && runningCount < limitCores + 1) {
+            startTask(queue.remove());
+        }
+        if (!timerScheduled && (runningCount > 0 || !queue.isEmpty())) {
+            timerScheduled = true;
+            loop.schedule(TIMER_INTERVAL, () -> {
+                timerScheduled = false;
+                delays.startSearchProbe();
+                startTasks();
+            });
+        }
+    }
+
+    private void startTask(Runnable task) {
+        runningCount++;
+        pool.execute(() -> {
+            long startCpuNanos = threadCpuNanos.getAsLong();
+            try {
+                task.run();
+            } finally {
+                long cpuNanos = threadCpuNanos.getAsLong() - startCpuNanos;
+                loop.execute(() -> {
+                    runningCount--;
+                    budgetNanos -= (double) cpuNanos;
+                    intervalCpuNanos += cpuNanos;
+                    startTasks();
+                });
+            }
+        });
+    }
+
+    private void closeInterval(long nowNanos) {
+        double elapsedNanos = (double) (nowNanos - intervalStartNanos);
+        controller.addSample(new BulkCpuController.Sample(
+                elapsedNanos / NANOS_PER_SECOND,
+                intervalCpuNanos / elapsedNanos,
+                delays.pollApplyDelayNanos() / NANOS_PER_SECOND,
+                delays.pollSearchWaitNanos() / NANOS_PER_SECOND));
+        intervalStartNanos = nowNanos;
+        intervalCpuNanos = 0;
+    }
+}
