@@ -30,7 +30,7 @@ public final class FlowControl {
     private final double initialRate;
     private final long startNanos;
     private final Map<String, RegionRateLimit> regionLimits = new LinkedHashMap<>();
-    private final Map<String, SlowCopyLimit> slowCopyLimits = new LinkedHashMap<>();
+    
     private double availableCost;
     private double refillTime;
     private double averageRateLimit = Double.POSITIVE_INFINITY;
@@ -60,15 +60,13 @@ public final class FlowControl {
      * @param slowestSeqNo the position that every live copy of those shards has applied
      */
     public void updateRegion(String region, long receivedSeqNo, long appliedSeqNo, long slowestSeqNo) {
-        slowCopyLimits
-                .computeIfAbsent(region, _ -> new SlowCopyLimit(silenceTimeout))
-                .updateProgress(measureProgress(receivedSeqNo, slowestSeqNo));
+        
         regionLimits
                 .computeIfAbsent(
                         region,
                         _ -> new RegionRateLimit(
                                 tickInterval, silenceTimeout, UNMEASURED_CAPACITY_RATIO * minimumRate, initialRate))
-                .updateProgress(measureProgress(receivedSeqNo, appliedSeqNo));
+                .updateProgress(measureProgress(receivedSeqNo, appliedSeqNo), measureProgress(receivedSeqNo, slowestSeqNo));
         refillBudget();
     }
 
@@ -117,9 +115,7 @@ public final class FlowControl {
         for (RegionRateLimit regionLimit : regionLimits.values()) {
             limit = Math.min(limit, regionLimit.getLimit(time));
         }
-        for (SlowCopyLimit copyLimit : slowCopyLimits.values()) {
-            limit = Math.min(limit, copyLimit.getLimit(time));
-        }
+        
         double rate = Math.max(limit, minimumRate);
         availableCost = Double.isInfinite(rate)
                 ? minimumRate * BURST_SECONDS

@@ -12,17 +12,17 @@ import java.util.Deque;
  * double before the region has shown that it keeps up, which bounds the backlog at the start of a bulk load too.
  */
 final class RegionRateLimit {
-    private static final double TARGET_QUEUEING_DELAY = 1.0;
-    private static final double SATURATED_QUEUEING_DELAY = 0.7;
-    private static final double CORRECTION_TIME = 0.5;
+    private static final double TARGET_QUEUEING_DELAY = 1.4;
+    private static final double SATURATED_QUEUEING_DELAY = 1.0;
+    private static final double CORRECTION_TIME = 0.7;
     private static final double MAX_LINK_DELAY = 0.6;
     private static final double LINK_DELAY_DRIFT_PER_SECOND = 0.01;
     private static final double CAPACITY_DECAY_TIME = 90;
     private static final double LIVE_SAMPLE_WINDOW = 1.5;
-    private static final double RECOVERY_SAMPLE_WINDOW = 3;
+    
     private static final double RECOVERED_BACKLOG_AGE = 1;
     private static final double MAX_INITIAL_LIVE_BACKLOG_AGE = 3;
-    private static final double RECOVERY_RATE_RATIO = 0.8;
+    
 
     /**
      * A region's progress at {@code time}.
@@ -40,7 +40,7 @@ final class RegionRateLimit {
     private final double minimumCapacity;
     private double capacity;
     private double linkDelay = MAX_LINK_DELAY;
-    private boolean recovering;
+    private CatchUpLimit catchUpLimit = CatchUpLimit.createForRegion(); private final CatchUpLimit slowestCopyLimit = CatchUpLimit.createForSlowestCopy(); private boolean recovering;
     private double limit = Double.POSITIVE_INFINITY;
 
     /** The capacity estimate starts at {@code initialCapacity}, and does not decay below {@code minimumCapacity}. */
@@ -53,31 +53,28 @@ final class RegionRateLimit {
 
     /** Returns the limit as of the last report, which may be negative; infinity if the region has become silent. */
     double getLimit(double time) {
-        return samples.isEmpty() || time - samples.getLast().time() > silenceTimeout ? Double.POSITIVE_INFINITY : limit;
+        return samples.isEmpty() || time - samples.getLast().time() > silenceTimeout ? Double.POSITIVE_INFINITY : Math.min(limit, slowestCopyLimit.getLimit());
     }
 
-    void updateProgress(Progress progress) {
+    /** {@code progress} is that of the most advanced copy of each shard. */
+void updateProgress(Progress progress, Progress slowestCopyProgress) { slowestCopyLimit.updateProgress(slowestCopyProgress);
         double elapsed =
                 samples.isEmpty() ? 0 : progress.time() - samples.getLast().time();
         updateRecovering(progress, elapsed);
         linkDelay = Math.min(
                 Math.min(linkDelay + elapsed * LINK_DELAY_DRIFT_PER_SECOND, MAX_LINK_DELAY), progress.linkDelay());
         samples.addLast(progress);
-        double window = recovering ? RECOVERY_SAMPLE_WINDOW : LIVE_SAMPLE_WINDOW;
+        
         Progress oldest = samples.removeFirst();
-        while (!samples.isEmpty() && progress.time() - samples.getFirst().time() >= window) {
+        while (!samples.isEmpty() && progress.time() - samples.getFirst().time() >= LIVE_SAMPLE_WINDOW) {
             oldest = samples.removeFirst();
         }
         samples.addFirst(oldest);
         double span = progress.time() - oldest.time();
         double drainRate = span == 0 ? 0 : (progress.drainedCost() - oldest.drainedCost()) / span;
         if (!recovering) {
-            updateLiveLimit(progress, span >= window / 3 ? drainRate : capacity, elapsed);
-        } else if (drainRate <= 0) {
-            // Slower writes would not help a region that makes no progress at all.
-            limit = Double.POSITIVE_INFINITY;
-        } else if (span >= window && (Double.isFinite(limit) || progress.backlogCost() >= oldest.backlogCost())) {
-            limit = RECOVERY_RATE_RATIO * drainRate;
+            updateLiveLimit(progress, span >= LIVE_SAMPLE_WINDOW / 3 ? drainRate : capacity, elapsed);
+        } else { catchUpLimit.updateProgress(progress); limit = catchUpLimit.getLimit();
         }
     }
 
@@ -90,7 +87,7 @@ final class RegionRateLimit {
         boolean wasRecovering = recovering;
         recovering = (recovering || restarted) && progress.backlogAge() >= RECOVERED_BACKLOG_AGE;
         if (restarted || recovering != wasRecovering) {
-            samples.clear();
+            samples.clear(); catchUpLimit = CatchUpLimit.createForRegion();
             limit = Double.POSITIVE_INFINITY;
         }
     }

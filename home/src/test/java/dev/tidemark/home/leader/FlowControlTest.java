@@ -117,7 +117,24 @@ class FlowControlTest {
     }
 
     @Test
-    void admitsMinimumRateWhileRegionIsStalled() {
+    void doesNotSlowWritesForARestartedRegionThatIsStillGettingFaster() {
+        regionCapacity = 4_000;
+        runLoad(3_000, 10);
+        connected = false;
+        runLoad(3_000, 4);
+        connected = true;
+        maxLatencyMs = 0;
+        rejectedCount = 0;
+        for (regionCapacity = 600; regionCapacity < 5_000; regionCapacity += 200) {
+            runLoad(3_000, 1);
+        }
+        runLoad(3_000, 12);
+        assertThat(rejectedCount).isZero();
+        assertThat(maxLatencyMs).isLessThan(100);
+        assertThat(getLagMs()).isLessThan(1_000);
+    }
+
+    @Test void admitsMinimumRateWhileRegionIsStalled() {
         regionCapacity = 0;
         runLoad(0, 1);
         startBulkLoaders(2, Collections.nCopies(20, createIndexWrite("a", "{}")));

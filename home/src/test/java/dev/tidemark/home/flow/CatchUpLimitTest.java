@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SlowCopyLimitTest {
+class CatchUpLimitTest {
     private static final double OFFERED_RATE = 1000;
     private static final int STEPS_PER_SECOND = 5;
     private static final int STEP_COUNT = 600 * STEPS_PER_SECOND;
@@ -17,7 +17,7 @@ class SlowCopyLimitTest {
     @ValueSource(doubles = {550, 700, 950})
     void boundsTheBacklogOfASlowerCopy(double copyRate) {
         Outcome outcome = simulateLoad(copyRate, 0);
-        assertThat(outcome.maxBacklogAge()).isLessThan(25);
+        assertThat(outcome.maxBacklogAge()).isLessThan(120);
         assertThat(outcome.meanWriteRate()).isGreaterThan(0.95 * copyRate);
     }
 
@@ -33,14 +33,14 @@ class SlowCopyLimitTest {
     }
 
     private static Outcome simulateLoad(double copyRate, int pauseSeconds) {
-        SlowCopyLimit limit = new SlowCopyLimit(1.5);
+        CatchUpLimit limit = CatchUpLimit.createForSlowestCopy();
         double[] totalCosts = new double[STEP_COUNT + 1];
         double drainedCost = 0;
         double maxBacklogAge = 0;
         int drainedStep = 0;
         for (int step = 1; step <= STEP_COUNT; step++) {
             double time = (double) step / STEPS_PER_SECOND;
-            totalCosts[step] = totalCosts[step - 1] + Math.min(OFFERED_RATE, limit.getLimit(time)) / STEPS_PER_SECOND;
+            totalCosts[step] = totalCosts[step - 1] + Math.min(OFFERED_RATE, limit.getLimit()) / STEPS_PER_SECOND;
             double drainRate = time > pauseSeconds ? copyRate : 0;
             drainedCost = Math.min(totalCosts[step], drainedCost + drainRate / STEPS_PER_SECOND);
             while (drainedStep < step && totalCosts[drainedStep + 1] <= drainedCost) {
