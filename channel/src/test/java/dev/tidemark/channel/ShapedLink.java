@@ -10,19 +10,69 @@ import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 
-/** Gives all that the log nodes send to other regions one capacity and one queue, and a round trip of 250 ms. */
+/**
+ * Gives all that the log nodes send to other regions one capacity, and a round trip of 250 ms. Messages travel as
+ * packets on TCP connections: a dropped packet is sent again one round trip later, and blocks its connection until then.
+ */
 public final class ShapedLink {
     private static final long EXTRA_DELAY_NANOS = Duration.ofMillis(130).toNanos();
+    private static final long RETRANSMIT_DELAY_NANOS = Duration.ofMillis(280).toNanos();
+    private static final double SHALLOW_QUEUE_SECONDS = 0.05;
+    private static final int PACKET_BYTES = 48_000;
+    private static final int STRIPE_COUNT = 4;
+
+    /** How the link queues packets. */
+    public enum Queueing {
+        /** One queue without a limit. */
+        DEEP,
+        /** One queue that drops what would wait for more than 50 ms. */
+        SHALLOW,
+        /** Such a queue for each sending host. Busy hosts get equal shares. */
+        PER_HOST
+    }
+
+    private static final class Transfer {
+        final Deque<Transfer> connection;
+        final Runnable departure;
+        int missingBytes;
+
+        Transfer(Deque<Transfer> connection, Runnable departure, int bytes) {
+            this.connection = connection;
+            this.departure = departure;
+            missingBytes = bytes;
+        }
+    }
+
+    private record Packet(Transfer transfer, int bytes) {}
+
+    private static final class PacketQueue {
+        final Deque<Packet> packets = new ArrayDeque<>();
+        long bytes;
+        long deficitBytes;
+    }
 
     private final Simulation simulation;
+    private final Map<String, Deque<Transfer>> connections = new HashMap<>();
+    private final Map<String, Integer> stripeCounters = new HashMap<>();
+
+    /** In the order of their turns. No queue is empty. */
+    private final LinkedHashMap<String, PacketQueue> queues = new LinkedHashMap<>();
+
+    private Queueing queueing = Queueing.DEEP;
     private double bytesPerSecond;
-    private long busyUntilNanos;
+    private boolean transmitting;
     private long maxQueueNanos;
+    private long droppedBytes;
 
     public ShapedLink(Simulation simulation, double megabitsPerSecond) {
         this.simulation = simulation;
@@ -33,11 +83,30 @@ public final class ShapedLink {
         bytesPerSecond = megabitsPerSecond * 1e6 / 8;
     }
 
+    public void setQueueing(Queueing queueing) {
+        this.queueing = queueing;
+    }
+
     /** Returns the longest queueing delay since the last call. */
     public long pollMaxQueueMillis() {
         long millis = Duration.ofNanos(maxQueueNanos).toMillis();
         maxQueueNanos = 0;
         return millis;
+    }
+
+    /** Returns the bytes that were dropped since the last call. */
+    public long pollDroppedBytes() {
+        long bytes = droppedBytes;
+        droppedBytes = 0;
+        return bytes;
+    }
+
+    /** Blocks the control connections of {@code host} as the loss of one packet does, for {@code duration}. */
+    public void stallControlLane(String host, String destination, Duration duration) {
+        Deque<Transfer> connection = selectConnection(host, destination, Lane.CONTROL);
+        Transfer transfer = new Transfer(connection, () -> {}, 1);
+        connection.add(transfer);
+        simulation.schedule(duration.toNanos(), () -> enqueuePacket(host, new Packet(transfer, 1)));
     }
 
     RoleContext wrapContext(RoleContext context) {
@@ -51,16 +120,68 @@ public final class ShapedLink {
                 context.metrics());
     }
 
-    private void transmit(Object payload, Runnable departure) {
-        int bytes = switch (payload) {
-            case Frame frame -> frame.batch().payload().length;
-            case TimedChunk timed -> timed.chunk().payload().length;
-            default -> 100;
-        };
-        long nowNanos = simulation.getNanoTime();
-        maxQueueNanos = Math.max(maxQueueNanos, busyUntilNanos - nowNanos);
-        busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + (long) (bytes * 1e9 / bytesPerSecond);
-        simulation.schedule(busyUntilNanos - nowNanos + EXTRA_DELAY_NANOS, departure);
+    private Deque<Transfer> selectConnection(String host, String destination, Lane lane) {
+        String name = host + " " + destination + " " + lane;
+        int stripe = lane == Lane.CONTROL ? 0 : stripeCounters.merge(name, 1, Integer::sum) % STRIPE_COUNT;
+        return connections.computeIfAbsent(name + stripe, _ -> new ArrayDeque<>());
+    }
+
+    private void sendPayload(String host, String destination, Lane lane, Object payload, Runnable departure) {
+        int bytes = 100
+                + switch (payload) {
+                    case Frame frame -> frame.batch().payload().length;
+                    case TimedChunk timed -> timed.chunk().payload().length;
+                    default -> 0;
+                };
+        Transfer transfer = new Transfer(selectConnection(host, destination, lane), departure, bytes);
+        transfer.connection.add(transfer);
+        for (int offset = 0; offset < bytes; offset += PACKET_BYTES) {
+            enqueuePacket(host, new Packet(transfer, Math.min(PACKET_BYTES, bytes - offset)));
+        }
+    }
+
+    private void enqueuePacket(String host, Packet packet) {
+        PacketQueue queue = queues.computeIfAbsent(queueing == Queueing.PER_HOST ? host : "", _ -> new PacketQueue());
+        double queueSeconds = queue.bytes * queues.size() / bytesPerSecond;
+        if (queueing != Queueing.DEEP && queueSeconds > SHALLOW_QUEUE_SECONDS) {
+            droppedBytes += packet.bytes();
+            simulation.schedule(RETRANSMIT_DELAY_NANOS, () -> enqueuePacket(host, packet));
+            return;
+        }
+        maxQueueNanos = Math.max(maxQueueNanos, (long) (queueSeconds * 1e9));
+        queue.packets.add(packet);
+        queue.bytes += packet.bytes();
+        if (!transmitting) {
+            transmitNextPacket();
+        }
+    }
+
+    /** Deficit round robin. */
+    private void transmitNextPacket() {
+        transmitting = !queues.isEmpty();
+        while (transmitting && queues.firstEntry().getValue().deficitBytes <= 0) {
+            Map.Entry<String, PacketQueue> turn = queues.pollFirstEntry();
+            turn.getValue().deficitBytes += PACKET_BYTES;
+            queues.putLast(turn.getKey(), turn.getValue());
+        }
+        if (!transmitting) {
+            return;
+        }
+        PacketQueue queue = queues.firstEntry().getValue();
+        Packet packet = queue.packets.remove();
+        queue.bytes -= packet.bytes();
+        queue.deficitBytes -= packet.bytes();
+        if (queue.packets.isEmpty()) {
+            queues.pollFirstEntry();
+        }
+        simulation.schedule((long) (packet.bytes() * 1e9 / bytesPerSecond), () -> {
+            packet.transfer().missingBytes -= packet.bytes();
+            Deque<Transfer> connection = packet.transfer().connection;
+            while (!connection.isEmpty() && connection.getFirst().missingBytes == 0) {
+                simulation.schedule(EXTRA_DELAY_NANOS, connection.remove().departure);
+            }
+            transmitNextPacket();
+        });
     }
 
     private final class ShapedEndpoint implements Endpoint {
@@ -82,7 +203,7 @@ public final class ShapedLink {
             if (context.isInRegion(destination.node())) {
                 delegate.send(destination, lane, message);
             } else {
-                transmit(message, () -> delegate.send(destination, lane, message));
+                sendPayload(context.node().name(), destination.node(), lane, message, () -> delegate.send(destination, lane, message));
             }
         }
 
@@ -107,7 +228,7 @@ public final class ShapedLink {
                             return CompletableFuture.completedFuture(response);
                         }
                         CompletableFuture<R> delayed = new CompletableFuture<>();
-                        transmit(response, () -> delayed.complete(response));
+                        sendPayload(context.node().name(), sender.node(), Lane.BULK, response, () -> delayed.complete(response));
                         return delayed;
                     }));
         }
@@ -118,3 +239,4 @@ public final class ShapedLink {
         }
     }
 }
+

@@ -1,5 +1,7 @@
 package dev.tidemark.home;
 
+import dev.tidemark.core.runtime.ThreadPriority;
+import java.util.concurrent.ThreadFactory;
 import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
@@ -15,7 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** Answers backfill requests from this node's store, leader or not, on at most a quarter of the cores. Thread-safe. */
+/** Answers backfill requests from this node's store, leader or not, at low priority on half of the cores. Thread-safe. */
 final class BackfillService implements AutoCloseable {
     private static final int MAX_QUEUED_REQUEST_COUNT = 256;
 
@@ -25,14 +27,14 @@ final class BackfillService implements AutoCloseable {
 
     BackfillService(RoleContext context, DocumentStore store) {
         this.store = store;
-        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+        int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+ThreadFactory threads = Thread.ofPlatform().name("home-backfill-", 0).daemon().factory();
         executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
-                Thread.ofPlatform().name("home-backfill-", 0).daemon().factory());
+                new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT), ThreadPriority.createBulkFactory(threads));
         sentDocuments = context.metrics().counter("tidemark.home.backfill.documents");
         context.endpoint().onRequest(BackfillRequest.class, Runnable::run, (_, request) -> submitRequest(request));
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.index;
 
+import java.util.function.UnaryOperator;
 import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.index.runtime.BulkExecutor;
 import java.lang.management.ManagementFactory;
@@ -60,9 +61,9 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         int coreCount = Runtime.getRuntime().availableProcessors();
         LiveDelayMonitor liveDelays = new LiveDelayMonitor(context.loop(), this::executeSearchProbe);
 IndexExecutors executors = new IndexExecutors(
-                createPool("index-live-", Math.max(4, coreCount), () -> {}),
+                createPool("index-live-", Math.max(4, coreCount), UnaryOperator.identity()),
                 createBulkExecutor(context, coreCount, liveDelays),
-                createPool("index-disk-", DISK_THREAD_COUNT, () -> {}));
+                createPool("index-disk-", DISK_THREAD_COUNT, UnaryOperator.identity()));
         IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
         storage = new LuceneNodeStorage(directory, metrics);
         context.loop().schedulePeriodically(WRITER_VERIFICATION_INTERVAL, storage::expireVerifiedBlocks);
@@ -143,7 +144,7 @@ IndexExecutors executors = new IndexExecutors(
     }
 
     private Executor createBulkExecutor(RoleContext context, int coreCount, LiveDelayMonitor liveDelays) {
-        BulkExecutor executor = new BulkExecutor(context.loop(), createPool("index-bulk-", coreCount, ThreadPriority::lowerCurrentThread), coreCount, liveDelays, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+        BulkExecutor executor = new BulkExecutor(context.loop(), createPool("index-bulk-", coreCount, ThreadPriority::createBulkFactory), coreCount, liveDelays, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         Gauge.builder("tidemark.backfill.cpu.limit", executor, BulkExecutor::getLimitCores)
                 .description("The cores that backfills may use on this node")
                 .register(context.metrics());
@@ -157,7 +158,7 @@ IndexExecutors executors = new IndexExecutors(
     }
 
     /** The callers bound the queue: one step per subscription, one window of chunks, a few file tasks per replica. */
-    private Executor createPool(String namePrefix, int threadCount, Runnable initializeThread) {
+    private Executor createPool(String namePrefix, int threadCount, UnaryOperator<ThreadFactory> wrapFactory) {
         ThreadFactory threads = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
         ExecutorService pool = new ThreadPoolExecutor(
                 threadCount,
@@ -165,10 +166,7 @@ IndexExecutors executors = new IndexExecutors(
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                worker -> threads.newThread(() -> {
-                    initializeThread.run();
-                    worker.run();
-                }),
+                wrapFactory.apply(threads),
                 new ThreadPoolExecutor.DiscardPolicy());
         pools.add(pool);
         return pool;

@@ -74,7 +74,7 @@ public final class BackfillForwarder implements AutoCloseable {
     private long intervalStartNanos;
     private long intervalLiveBytes;
     private long intervalBulkBytes;
-    private @Nullable Address liveSender;
+    private @Nullable Address liveSender; private @Nullable Address wanSource; private int nextSourceIndex;
 
     private double averageChunkBytes = INITIAL_CHUNK_BYTES;
 
@@ -86,6 +86,8 @@ public final class BackfillForwarder implements AutoCloseable {
     public BackfillForwarder(RoleContext context, Route route) {
         this.context = context;
         this.route = route;
+// The regions start at different sources, which spreads the scans.
+nextSourceIndex = context.getTopology().listRegions().indexOf(context.node().region());
         budgetNanos = context.loop().getNanoTime();
         intervalStartNanos = budgetNanos;
         controlTimer = context.loop().schedulePeriodically(CONTROL_INTERVAL, this::closeInterval);
@@ -189,7 +191,7 @@ public final class BackfillForwarder implements AutoCloseable {
         budgetBytes -= expectedBytes;
         inFlightBytes += expectedBytes;
         inFlightCount++;
-        Address source = sources.get(context.random().nextInt(sources.size())).address();
+        Address source = selectSource();
         CompletableFuture<TimedChunk> call =
                 context.endpoint().call(source, Lane.BULK, pending.request(), CALL_TIMEOUT);
         WatchedCall.watchNode(context, source.node(), MAX_SILENCE, call)
@@ -200,11 +202,23 @@ public final class BackfillForwarder implements AutoCloseable {
                     if (failure == null) {
                         recordChunk(source, response);
                         pending.result().complete(new TimedChunk(context.loop().getNanoTime(), response.chunk()));
-                    } else {
-                        pending.result().completeExceptionally(PacedBackfillRequest.toApiException(failure));
+                    } else { wanSource = source.equals(wanSource) ? null : wanSource; pending.result().completeExceptionally(PacedBackfillRequest.toApiException(failure));
                     }
                     dispatchRequests();
                 }));
+    }
+
+    /**
+     * Over a WAN link, one source serves every request until it fails. A link that shares its capacity among the sending
+     * hosts would otherwise leave the live stream a third.
+     */
+    private Address selectSource() {
+        Address selected = wanSource;
+        if (selected == null || sources.stream().map(Source::address).noneMatch(selected::equals)) {
+            selected = sources.get(Math.floorMod(nextSourceIndex++, sources.size())).address();
+            wanSource = context.isInRegion(selected.node()) ? null : selected;
+        }
+        return selected;
     }
 
     private void recordChunk(Address source, TimedChunk response) {

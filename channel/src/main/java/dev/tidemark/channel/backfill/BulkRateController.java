@@ -1,22 +1,42 @@
 package dev.tidemark.channel.backfill;
 
 /**
- * Finds the rate that a link has to spare. It grows, faster with each round trip without a queue, and falls below the
- * delivered rate when a queue stands; never below a tenth of all that the link delivers. Not thread-safe.
+ * Finds the rate that a link has to spare, without overflowing a queue of 50 ms for longer than a round trip. It
+ * approaches the capacity slowly, stays below it for most of the time, and leaves the live lane its recent rate. The
+ * result is never less than a tenth of all that the link delivers. Not thread-safe. See journal/bulk-pacing.md.
  */
 final class BulkRateController {
-    private static final double LIVE_TARGET_SECONDS = 0.02;
+    private static final double LIVE_TARGET_SECONDS = 0.008;
+    private static final double BULK_TARGET_SECONDS = 0.02;
 
-    /** Higher than the live target, because only other chunks wait in a queue that the live lane does not share. */
-    private static final double BULK_TARGET_SECONDS = 0.12;
+    
 
     private static final double MAX_CHUNK_SECONDS = 0.25;
     private static final double INITIAL_BYTES_PER_SECOND = 1 << 20;
     private static final double MIN_BYTES_PER_SECOND = 32 << 10;
     private static final double GUARANTEED_SHARE = 0.1;
-    private static final double GROWTH_STEP = 0.015;
-    private static final double MAX_GROWTH = 0.25;
-    private static final double AVERAGING_SECONDS = 0.4;
+
+    // Per round, as shares of both lanes' rate. An excess of 1% adds 3.5 ms of queue in each round of 350 ms.
+    private static final double GROWTH_STEP = 0.0003;
+    private static final double MAX_GROWTH = 0.02;
+
+    /** Applies to the part of the bulk rate above twice the live rate, once the growth is at its maximum. */
+    private static final double FAST_GROWTH = 0.2;
+
+    private static final double DECREASE_FACTOR = 0.85;
+
+    /** The limit yields at once and in proportion to the excess delay, down to this factor, and returns with it. */
+ private static final double MIN_DRAIN_FACTOR = 0.3;
+
+ private static final double DRAIN_SECONDS = 0.04;
+
+    /** A delay that lasts or returns within this many rounds of a decrease shows that the decrease was too small. */
+    private static final double MIN_DECREASE_ROUNDS = 3;
+
+    private static final double REPEATED_DECREASE_ROUNDS = 8;
+    private static final double AVERAGING_SECONDS = 0.5;
+    private static final double LIVE_RISE_SECONDS = 2;
+    private static final double LIVE_FALL_SECONDS = 8;
 
     /**
      * One control interval.
@@ -33,42 +53,72 @@ final class BulkRateController {
             double liveQueueSeconds,
             double bulkQueueSeconds) {}
 
-    private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
-    private double liveBytesPerSecond;
-    private double bulkBytesPerSecond;
+    // All rates are in bytes per second.
+    private double limit = INITIAL_BYTES_PER_SECOND;
+    private double spareRate = INITIAL_BYTES_PER_SECOND;
+    private double reservedLiveRate;
+    private double liveRate;
+    private double bulkRate;
+    private double previousExcessSeconds;
     private double roundsSinceDecrease = MAX_GROWTH / GROWTH_STEP;
 
     double getBytesPerSecond() {
-        return bytesPerSecond;
+        return limit;
     }
 
     void addSample(Sample sample) {
         double weight = Math.min(1, sample.seconds() / AVERAGING_SECONDS);
-        liveBytesPerSecond += weight * (sample.liveBytes() / sample.seconds() - liveBytesPerSecond);
-        bulkBytesPerSecond += weight * (sample.bulkBytes() / sample.seconds() - bulkBytesPerSecond);
+        liveRate += weight * (sample.liveBytes() / sample.seconds() - liveRate);
+        bulkRate += weight * (sample.bulkBytes() / sample.seconds() - bulkRate);
         // The effect of a change shows one round trip and one interval later.
-        double roundSeconds = sample.roundTripSeconds() + sample.seconds();
-        double rounds = sample.seconds() / roundSeconds;
+        double rounds = sample.seconds() / (sample.roundTripSeconds() + sample.seconds());
         roundsSinceDecrease += rounds;
-        // On a slow link one chunk delays the live stream for a whole interval, although no queue stands.
-        double chunkSeconds = Math.min(MAX_CHUNK_SECONDS, sample.chunkBytes() / (liveBytesPerSecond + bytesPerSecond));
-        double excessSeconds = Math.max(
-                        sample.liveQueueSeconds() - LIVE_TARGET_SECONDS,
-                        sample.bulkQueueSeconds() - BULK_TARGET_SECONDS)
-                - chunkSeconds;
-        if (bytesPerSecond > 4 * bulkBytesPerSecond + INITIAL_BYTES_PER_SECOND) {
-            // A rate that is not in use has not been tested against the link.
-            bytesPerSecond *= 1 - GROWTH_STEP;
+        // One interval alone may show a pause of either process.
+        double latestExcessSeconds = computeExcessSeconds(sample);
+        double excessSeconds = Math.min(previousExcessSeconds, latestExcessSeconds);
+        previousExcessSeconds = latestExcessSeconds;
+        double reservationChange = updateLiveReservation(sample.seconds());
+        if (sample.bulkBytes() == 0 && bulkRate < limit / 8) {
+            // A rate that is not in use has not been tested against the link. It returns to the initial one.
+            spareRate += (INITIAL_BYTES_PER_SECOND - spareRate) * Math.min(1, sample.seconds() / LIVE_FALL_SECONDS);
         } else if (excessSeconds <= 0) {
-            if (bytesPerSecond < 2 * bulkBytesPerSecond || bytesPerSecond < INITIAL_BYTES_PER_SECOND / 8) {
-                bytesPerSecond *= 1 + rounds * Math.min(MAX_GROWTH, GROWTH_STEP * roundsSinceDecrease);
-            }
-        } else if (roundsSinceDecrease >= 1) {
-            double factor = Math.clamp(1 - excessSeconds / (2 * roundSeconds), 0.5, 0.92);
-            bytesPerSecond = Math.clamp(bulkBytesPerSecond, bytesPerSecond * 0.7, bytesPerSecond) * factor;
+            spareRate += rounds * computeGrowth() - reservationChange;
+        } else if (roundsSinceDecrease >= MIN_DECREASE_ROUNDS) {
+            double minimumRate = roundsSinceDecrease < REPEATED_DECREASE_ROUNDS ? 0.7 * spareRate : spareRate;
+            spareRate = DECREASE_FACTOR * Math.clamp(bulkRate, minimumRate, spareRate);
             roundsSinceDecrease = 0;
         }
-        double guaranteed = GUARANTEED_SHARE * (liveBytesPerSecond + bulkBytesPerSecond);
-        bytesPerSecond = Math.max(bytesPerSecond, Math.max(guaranteed, MIN_BYTES_PER_SECOND));
+        double guaranteedRate = Math.max(GUARANTEED_SHARE * (liveRate + bulkRate), MIN_BYTES_PER_SECOND);
+        spareRate = Math.max(spareRate, guaranteedRate);
+        double drainFactor = Math.clamp(1 - latestExcessSeconds / DRAIN_SECONDS, MIN_DRAIN_FACTOR, 1); limit = Math.max(drainFactor * spareRate, guaranteedRate);
+    }
+
+    /** Returns the change. It falls slowly, because the capacity that flow control frees is soon needed again. */
+    private double updateLiveReservation(double seconds) {
+        double timeConstant = liveRate < 0.8 * reservedLiveRate ? LIVE_FALL_SECONDS : LIVE_RISE_SECONDS;
+        double change = (liveRate - reservedLiveRate) * Math.min(1, seconds / timeConstant);
+        reservedLiveRate += change;
+        return change;
+    }
+
+    /** On a slow link one chunk delays what follows it, although no queue stands. */
+    private double computeExcessSeconds(Sample sample) {
+        double sharedSeconds = Math.min(MAX_CHUNK_SECONDS, sample.chunkBytes() / (liveRate + spareRate));
+        double ownSeconds = Math.min(MAX_CHUNK_SECONDS, sample.chunkBytes() / spareRate);
+        return Math.max(
+                sample.liveQueueSeconds() - LIVE_TARGET_SECONDS - sharedSeconds / 2,
+                sample.bulkQueueSeconds() - BULK_TARGET_SECONDS - Math.max(sharedSeconds, ownSeconds) / 2);
+    }
+
+    /** Only a rate that is in use grows. */
+    private double computeGrowth() {
+        double totalRate = reservedLiveRate + spareRate;
+        if (totalRate - liveRate - bulkRate > totalRate / 4 + INITIAL_BYTES_PER_SECOND / 4) {
+            return 0;
+        }
+        double growth = GROWTH_STEP * roundsSinceDecrease;
+        return growth < MAX_GROWTH
+                ? growth * totalRate
+                : Math.max(MAX_GROWTH * totalRate, FAST_GROWTH * (spareRate - 2 * reservedLiveRate));
     }
 }

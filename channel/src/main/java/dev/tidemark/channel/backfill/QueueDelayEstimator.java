@@ -1,5 +1,6 @@
 package dev.tidemark.channel.backfill;
 
+import dev.tidemark.channel.stream.RunningMinimum;
 import dev.tidemark.transport.Address;
 import java.util.HashMap;
 import java.util.List;

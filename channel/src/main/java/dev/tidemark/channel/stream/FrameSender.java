@@ -1,5 +1,7 @@
 package dev.tidemark.channel.stream;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 import dev.tidemark.channel.stream.StreamMessages.Credit;
 import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.channel.stream.StreamMessages.StreamHeartbeat;
@@ -30,19 +32,24 @@ final class FrameSender {
     private static final long EXPIRY_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Early retransmissions, which may be spurious, add at most this fraction to the stream. */
-    private static final double RETRANSMIT_RATIO = 0.2;
+    private static final double RETRANSMIT_RATIO = 0.05;
 
     private static final long MAX_RETRANSMIT_BUDGET_BYTES = 256 << 10;
+private static final long LOCAL_WINDOW_BYTES = 8 << 20;
 
     private final RoleContext context;
     private final Address subscriber;
     private final long subscriptionId;
     private final long minReorderNanos;
     private final Counter retransmitCounter;
-    private final CongestionWindow window;
+    
+/** Null inside a region. */
+private final @Nullable SendPacer pacer;
+
+
     private final NavigableMap<Long, Frame> unacknowledged = new TreeMap<>();
     private long reorderNanos;
-    private long frameCount;
+    private long minRoundTripNanos = Long.MAX_VALUE; private long frameCount;
     private long sentBytes;
     private long receivedBytes;
     private long creditBytes;
@@ -55,7 +62,7 @@ final class FrameSender {
             RoleContext context,
             Address subscriber,
             Subscribe request,
-            CongestionWindow window,
+            LongSupplier logBytesPerSecond,
             Counter retransmitCounter) {
         this.context = context;
         this.subscriber = subscriber;
@@ -66,12 +73,15 @@ final class FrameSender {
         this.reorderNanos = minReorderNanos;
         this.lastHeardNanos = context.loop().getNanoTime();
         this.newestEchoNanos = lastHeardNanos;
-        this.window = window;
+        this.pacer = context.isInRegion(subscriber.node()) ? null : new SendPacer(logBytesPerSecond, lastHeardNanos);
     }
 
     boolean canSend() {
-        return sentBytes < creditBytes && window.tryAdmit(sentBytes - receivedBytes);
-    }
+        return sentBytes < creditBytes && tryAdmit(sentBytes - receivedBytes); }
+
+private boolean tryAdmit(long inFlightBytes) {
+ return pacer == null ? inFlightBytes < LOCAL_WINDOW_BYTES : pacer.tryAdmit(inFlightBytes, context.loop().getNanoTime());
+}
 
     boolean isDrained() {
         return unacknowledged.isEmpty();
@@ -124,7 +134,7 @@ final class FrameSender {
                 });
         if (credit.echoNanos() - newestEchoNanos > 0) {
             newestEchoNanos = credit.echoNanos();
-            window.recordRoundTrip(newestEchoNanos, lastHeardNanos);
+            minRoundTripNanos = Math.min(minRoundTripNanos, lastHeardNanos - newestEchoNanos); if (pacer != null) { pacer.recordRoundTrip(newestEchoNanos, receivedBytes, lastHeardNanos); }
             retransmitLostFrames();
         }
         return true;
@@ -132,9 +142,7 @@ final class FrameSender {
 
     /** A frame that is acknowledged within half a round trip of its retransmission was late, not lost. */
     private void adjustReorderWindow(Frame acknowledged) {
-        long roundTripNanos = window.getBaseRoundTripNanos();
-        boolean spurious =
-                roundTripNanos != Long.MAX_VALUE && lastHeardNanos - acknowledged.sentNanos() < roundTripNanos / 2;
+        boolean spurious = minRoundTripNanos != Long.MAX_VALUE && lastHeardNanos - acknowledged.sentNanos() < minRoundTripNanos / 2;
         reorderNanos = Math.clamp(
                 spurious ? reorderNanos + reorderNanos / 4 : reorderNanos - reorderNanos / 512,
                 minReorderNanos,
@@ -145,7 +153,7 @@ final class FrameSender {
         List<Frame> overtaken = unacknowledged.values().stream()
                 .filter(frame -> newestEchoNanos - frame.sentNanos() > reorderNanos)
                 .toList();
-        for (Frame frame : overtaken) {
+        for (Frame frame : overtaken) { if (!tryAdmit(0)) { return; }
             if (retransmitBudgetBytes > 0) {
                 retransmitBudgetBytes -= StreamMessages.getCreditBytes(frame.batch());
             } else if (newestEchoNanos - frame.sentNanos() < CERTAIN_LOSS_NANOS) {
@@ -159,7 +167,7 @@ final class FrameSender {
     private void sendFrame(long frameNumber, Batch batch) {
         lastSentNanos = context.loop().getNanoTime();
         Frame frame = new Frame(subscriptionId, frameNumber, lastSentNanos, batch);
-        unacknowledged.put(frameNumber, frame);
+        unacknowledged.put(frameNumber, frame); if (pacer != null) { pacer.chargeBytes(StreamMessages.getCreditBytes(batch)); }
         context.endpoint().send(subscriber, Lane.LIVE, frame);
     }
 }

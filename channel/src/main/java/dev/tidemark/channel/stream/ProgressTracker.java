@@ -28,7 +28,7 @@ public final class ProgressTracker {
     /** Records the heads of the group, and returns the members that do not lag. */
     public List<Subscriber.Source> selectCurrent(List<Subscriber.Source> group, long ownHeadSeqNo, long nowNanos) {
         long headSeqNo = group.stream()
-                .mapToLong(source -> source.status().getHeadSeqNo())
+                .mapToLong(Subscriber.Source::getProgressSeqNo)
                 .reduce(ownHeadSeqNo, Math::max);
         samples.addLast(new Sample(nowNanos, headSeqNo));
         while (nowNanos - samples.getFirst().nanoTime() >= maxLagNanos) {
@@ -37,7 +37,7 @@ public final class ProgressTracker {
         // The longest log may have left the group.
         requiredSeqNo = Math.min(requiredSeqNo, headSeqNo);
         return group.stream()
-                .filter(source -> isCurrent(source.status().getHeadSeqNo()))
+                .filter(source -> isCurrent(source.getProgressSeqNo()))
                 .toList();
     }
 

@@ -110,9 +110,8 @@ public final class Publisher implements AutoCloseable {
             LogCursor<?> cursor = filter == null
                     ? new LogCursor.Unfiltered(log, request.afterSeqNo())
                     : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedBatches);
-            CongestionWindow window =
-                    new CongestionWindow(() -> logBytesPerSecond, context.loop().getNanoTime());
-            FrameSender sender = new FrameSender(context, subscriber, request, window, retransmitCounter);
+            
+            FrameSender sender = new FrameSender(context, subscriber, request, () -> logBytesPerSecond, retransmitCounter);
             subscription = new Subscription(subscriber, request, sender, cursor);
             subscriptions.put(request.subscriptionId(), subscription);
         }

@@ -33,8 +33,24 @@ public final class Subscriber implements AutoCloseable {
     private static final long LOCAL_SILENCE_NANOS = Duration.ofMillis(350).toNanos();
     private static final long WAN_SILENCE_NANOS = Duration.ofMillis(600).toNanos();
 
-    /** A log node or relay, and its newest status. */
-    public record Source(Address address, SourceStatus status, long receivedNanos) {
+    /** A lost packet blocks the one connection that carries the statuses for a round trip or two. */
+    private static final long STREAMING_SILENCE_NANOS = Duration.ofMillis(1200).toNanos();
+
+    private static final long STREAM_GAP_NANOS = Duration.ofMillis(150).toNanos();
+
+    /**
+     * A log node or relay, and its newest status.
+     *
+     * @param streamedSeqNo the highest position of the frames that have arrived from it since that status
+     * @param heardNanos the arrival of the newest of those frames, or of the status
+     */
+    public record Source(Address address, SourceStatus status, long receivedNanos, long streamedSeqNo, long heardNanos) {
+        /** Returns the position that the source is known to have reached. */
+        public long getProgressSeqNo() {
+            return Math.max(status.getHeadSeqNo(), streamedSeqNo);
+        }
+
+
         public long getRoundTripNanos() {
             return receivedNanos - status.echoNanos();
         }
@@ -60,7 +76,7 @@ public final class Subscriber implements AutoCloseable {
             List.copyOf(streams.values()).forEach(InboundStream::checkProgress);
         });
         endpoint.onMessage(
-                Frame.class, loop, (_, frame) -> dispatch(frame.subscriptionId(), stream -> stream.handleFrame(frame)));
+                Frame.class, loop, this::handleFrame);
         endpoint.onMessage(
                 StreamHeartbeat.class,
                 loop,
@@ -115,9 +131,8 @@ public final class Subscriber implements AutoCloseable {
             long maxSilenceNanos = context.loop().scaleTimeout(local ? LOCAL_SILENCE_NANOS : WAN_SILENCE_NANOS);
             // Heartbeats with the relays of every other region would be most of an idle node's traffic.
             boolean monitored = local || role == Role.LOG;
-            if ((!monitored || context.endpoint().isResponsive(node))
-                    && source != null
-                    && getSilenceNanos(node, role) < maxSilenceNanos) {
+            boolean answers = (!monitored || context.endpoint().isResponsive(node)) && getSilenceNanos(node, role) < maxSilenceNanos;
+ if (source != null && (answers || isStreaming(source))) {
                 live.add(source);
             }
         }
@@ -135,6 +150,21 @@ public final class Subscriber implements AutoCloseable {
         timer.cancel();
     }
 
+    private void handleFrame(Address sender, Frame frame) {
+        Source known = sources.get(sender);
+        if (known != null && !context.isInRegion(sender.node())) {
+            long streamedSeqNo = Math.max(known.streamedSeqNo(), frame.batch().lastSeqNo());
+            sources.put(sender, new Source(sender, known.status(), known.receivedNanos(), streamedSeqNo, context.loop().getNanoTime()));
+        }
+        dispatch(frame.subscriptionId(), stream -> stream.handleFrame(frame));
+    }
+
+    private boolean isStreaming(Source source) {
+        long nowNanos = context.loop().getNanoTime();
+        return source.streamedSeqNo() > 0 && nowNanos - source.heardNanos() < STREAM_GAP_NANOS
+                && nowNanos - source.receivedNanos() < context.loop().scaleTimeout(STREAMING_SILENCE_NANOS);
+    }
+
     private void handleStatus(Address sender, SourceStatus status) {
         Source known = sources.get(sender);
         long nowNanos = context.loop().getNanoTime();
@@ -142,7 +172,7 @@ public final class Subscriber implements AutoCloseable {
         // future.
         if (status.echoNanos() - (known == null ? startNanos : known.status().echoNanos()) > 0
                 && nowNanos - status.echoNanos() >= 0) {
-            sources.put(sender, new Source(sender, status, nowNanos));
+            sources.put(sender, new Source(sender, status, nowNanos, 0, nowNanos));
         }
     }
 

@@ -1,5 +1,10 @@
 package dev.tidemark.channel.backfill;
 
+import java.util.HashMap;
+import java.util.Random;
+import dev.tidemark.channel.ShapedLink.Queueing;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.ShapedLink;
@@ -23,7 +28,7 @@ import org.junit.jupiter.api.Test;
 /** The live stream and backfills on one link with a round trip of 250 ms, in virtual time. */
 class SharedLinkTest {
     private static final int BATCHES_PER_SECOND = 200;
-    private static final byte[] PAYLOAD = new byte[70_000_000 / 8 / BATCHES_PER_SECOND];
+    
 
     private record Result(long medianLagMs, long maxLagMs, double bulkMegabits) {}
 
@@ -34,7 +39,7 @@ class SharedLinkTest {
     private final ShapedLink link = channel.shapeLink(200);
     private final Deque<SentTick> undeliveredTicks = new ArrayDeque<>();
     private final List<Long> lagsMs = new ArrayList<>();
-    private long bulkBytes;
+    private final Random random = new Random(1); private final Map<Integer, byte[]> payloadsByKilobytes = new HashMap<>(); private int liveMegabits = 70; private boolean bursty; private long bulkBytes;
 
     SharedLinkTest() {
         channel.startNodes();
@@ -51,7 +56,7 @@ class SharedLinkTest {
     @Test
     void usesTheSpareCapacityAndYieldsWhenTheLinkShrinks() {
         startBackfill();
-        runLiveStream("start", 8);
+        runLiveStream("start", 16);
         Result steady = runLiveStream("200 Mbit/s", 15);
         assertThat(steady.bulkMegabits()).isGreaterThan(0.8 * 130);
         assertThat(steady.maxLagMs()).isLessThan(350);
@@ -61,8 +66,45 @@ class SharedLinkTest {
         assertThat(runLiveStream("140 Mbit/s", 8).bulkMegabits()).isGreaterThan(0.8 * 70);
     }
 
+    @ParameterizedTest
+    @CsvSource({"PER_HOST, 80, 0.75", "SHALLOW, 80, 0.75", "PER_HOST, 105, 0.6"})
+    void usesTheSpareCapacityOfALinkThatDropsPackets(Queueing queueing, int megabits, double minSpareRatio) {
+        link.setQueueing(queueing);
+        liveMegabits = megabits;
+        bursty = true;
+        runLiveStream("no backfill", 3);
+        startBackfill();
+        assertThat(runLiveStream("start", 15).maxLagMs()).isLessThan(750);
+ Result steady = runLiveStream(queueing + " " + megabits, 20);
+ assertThat(steady.bulkMegabits()).isGreaterThan(minSpareRatio * (200 - megabits));
+ assertThat(steady.maxLagMs()).isLessThan(750);
+
+        liveMegabits = 10;
+        runLiveStream("throttled", 2);
+        liveMegabits = megabits;
+        assertThat(runLiveStream("released", 3).maxLagMs()).isLessThan(750);
+    }
+
     @Test
-    void keepsATenthOfASaturatedLink() {
+    void replaysWithoutOverflowingAShallowQueue() {
+        link.setQueueing(Queueing.PER_HOST);
+        channel.cutLinks("eu", "home");
+        runLiveStream("cut", 5);
+        channel.healLinks();
+        runLiveStream("replay", 6);
+        assertThat(link.pollDroppedBytes()).isLessThan(5_000_000);
+        assertThat(runLiveStream("after replay", 1).maxLagMs()).isLessThan(300);
+    }
+
+    @Test
+    void keepsAParentWhoseStatusesAreDelayedByALoss() {
+        runLiveStream("start", 1);
+        link.stallControlLane("home-1", "eu-1", Duration.ofMillis(800));
+        channel.simulation.addInvariant(() -> assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("home-1"));
+        runLiveStream("stall", 2);
+    }
+
+    @Test void keepsATenthOfASaturatedLink() {
         link.setCapacity(72);
         startBackfill();
         runLiveStream("start", 3);
@@ -118,12 +160,12 @@ class SharedLinkTest {
                 });
     }
 
-    /** Commits 70 Mbit/s with a tick every 100 ms. A tick that is still undelivered counts with its present age. */
+    /** Commits {@code liveMegabits} with a tick every 100 ms. A tick that is still undelivered counts with its present age. */
     private Result runLiveStream(String label, int seconds) {
         lagsMs.clear();
         bulkBytes = 0;
         for (int i = 1; i <= seconds * BATCHES_PER_SECOND; i++) {
-            Batch batch = channel.getHistory().addOpaqueBatch(PAYLOAD, i % (BATCHES_PER_SECOND / 10) == 0);
+            double sizeFactor = bursty ? random.nextExponential() : 1; int kilobytes = (int) Math.round(sizeFactor * liveMegabits * 1e3 / 8 / BATCHES_PER_SECOND); byte[] payload = payloadsByKilobytes.computeIfAbsent(kilobytes, _ -> new byte[kilobytes * 1000]); Batch batch = channel.getHistory().addOpaqueBatch(payload, i % (BATCHES_PER_SECOND / 10) == 0);
             channel.commitBatch(batch);
             if (batch.tick() != null) {
                 undeliveredTicks.addLast(new SentTick(batch.lastSeqNo(), channel.simulation.getNanoTime()));

@@ -1,5 +1,6 @@
 package dev.tidemark.core.runtime;
 
+import java.util.concurrent.ThreadFactory;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
@@ -18,6 +19,11 @@ public final class ThreadPriority {
     private static final int CALLING_THREAD = 0;
 
     private ThreadPriority() {}
+
+/** Returns a factory whose threads lower their priority when they start. */
+public static ThreadFactory createBulkFactory(ThreadFactory threads) {
+ return worker -> threads.newThread(() -> { lowerCurrentThread(); worker.run(); });
+}
 
     /** Applies to the calling thread and the threads that it starts later. Only Linux has a nice value per thread. */
     public static void lowerCurrentThread() {

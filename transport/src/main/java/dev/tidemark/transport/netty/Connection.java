@@ -78,6 +78,13 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
         return unsentBytes.get();
     }
 
+    /** Returns how many bytes would have to wait for an acknowledgement if a frame of {@code frameBytes} were added. */
+    long estimateBlockedBytes(long frameBytes) {
+        Channel target = channel;
+        long freeBytes = target == null ? 0 : Sockets.readFreeWindowBytes(target, frameBytes);
+        return unsentBytes.get() + Math.max(0, frameBytes - freeBytes);
+    }
+
     boolean isEstablished() {
         return channel != null && !closed;
     }

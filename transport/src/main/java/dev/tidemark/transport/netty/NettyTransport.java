@@ -152,7 +152,7 @@ public final class NettyTransport implements AutoCloseable {
             return;
         }
         Peer peer = connections.findPeer(node);
-        Connection connection = peer == null ? null : peer.selectConnection(lane);
+        Connection connection = peer == null ? null : peer.selectConnection(lane, frame.estimateSize());
         if (connection == null) {
             observer.onDiscarded((peer == null ? "unknown node [" : "no connection to node [") + node + "]");
         } else {

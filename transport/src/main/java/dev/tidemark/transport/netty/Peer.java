@@ -33,11 +33,12 @@ final class Peer {
     }
 
     /**
-     * Returns the established connection of {@code lane} that has the least unsent data; else one that is being
-     * established; else null. Ties rotate, which keeps the congestion window of every connection open.
+     * Returns the established connection of {@code lane} on which the least data would wait; else one that is being
+     * established; else null. Ties rotate, which keeps the congestion window of every connection open. The window
+     * counts, because BBR closes that of each connection for a round trip or two every 10 s.
      */
     @Nullable
-    Connection selectConnection(Lane lane) {
+    Connection selectConnection(Lane lane, long frameBytes) {
         List<Dialer> dialers = listDialers(lane);
         if (dialers.size() == 1) {
             return dialers.getFirst().acquireConnection();
@@ -48,7 +49,7 @@ final class Peer {
         for (int i = 0; i < dialers.size(); i++) {
             Connection candidate = dialers.get((offset + i) % dialers.size()).acquireConnection();
             if (candidate != null) {
-                long cost = candidate.getUnsentBytes() + (candidate.isEstablished() ? 0 : Long.MAX_VALUE / 2);
+                long cost = candidate.estimateBlockedBytes(frameBytes) + (candidate.isEstablished() ? 0 : Long.MAX_VALUE / 2);
                 if (cost < bestCost) {
                     best = candidate;
                     bestCost = cost;

@@ -1,5 +1,7 @@
 package dev.tidemark.transport.netty;
 
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -34,6 +36,19 @@ public final class Sockets {
 
     public static Class<? extends Channel> getChannelType() {
         return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    /** Returns the bytes that TCP's congestion window admits now, or {@code defaultBytes} if that is unknown. */
+    static long readFreeWindowBytes(Channel channel, long defaultBytes) {
+        try {
+            if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+                EpollTcpInfo info = socket.tcpInfo();
+                return (info.sndCwnd() - info.unacked() + info.sacked()) * info.sndMss();
+            }
+        } catch (ChannelException _) {
+            // The socket has closed, which its own thread handles.
+        }
+        return defaultBytes;
     }
 
     /** Keeps a connection's backlog in the process, where it can be measured, instead of in the socket buffer. */

@@ -1,17 +1,17 @@
-package dev.tidemark.channel.backfill;
+package dev.tidemark.channel.stream;
 
 import java.time.Duration;
 
-/** The minimum of the last one to two minutes of samples, so that it follows clock drift. Not thread-safe. */
-final class RunningMinimum {
-    private static final long PERIOD_NANOS = Duration.ofMinutes(1).toNanos();
+/** The minimum of the last 15 to 30 s of samples, so that it follows clock drift and routes. Not thread-safe. */
+public final class RunningMinimum {
+    private static final long PERIOD_NANOS = Duration.ofSeconds(15).toNanos();
 
     private long current = Long.MAX_VALUE;
     private long previous = Long.MAX_VALUE;
     private long periodStartNanos;
 
     /** Returns the minimum, {@code value} included. */
-    long addSample(long value, long nowNanos) {
+    public long addSample(long value, long nowNanos) {
         if (current == Long.MAX_VALUE || nowNanos - periodStartNanos > PERIOD_NANOS) {
             previous = current;
             current = value;
