@@ -11,7 +11,10 @@ final class BulkRateController {
 
     
 
-    private static final double MAX_CHUNK_SECONDS = 0.25;
+    /** TCP may pace a chunk at the rate of its own connection. */
+private static final int STRIPE_COUNT = 4;
+
+private static final double MAX_CHUNK_SECONDS = 0.25;
     private static final double INITIAL_BYTES_PER_SECOND = 1 << 20;
     private static final double MIN_BYTES_PER_SECOND = 32 << 10;
     private static final double GUARANTEED_SHARE = 0.1;
@@ -104,10 +107,10 @@ final class BulkRateController {
     /** On a slow link one chunk delays what follows it, although no queue stands. */
     private double computeExcessSeconds(Sample sample) {
         double sharedSeconds = Math.min(MAX_CHUNK_SECONDS, sample.chunkBytes() / (liveRate + spareRate));
-        double ownSeconds = Math.min(MAX_CHUNK_SECONDS, sample.chunkBytes() / spareRate);
+        double ownSeconds = Math.min(MAX_CHUNK_SECONDS, STRIPE_COUNT * sample.chunkBytes() / spareRate);
         return Math.max(
                 sample.liveQueueSeconds() - LIVE_TARGET_SECONDS - sharedSeconds / 2,
-                sample.bulkQueueSeconds() - BULK_TARGET_SECONDS - Math.max(sharedSeconds, ownSeconds) / 2);
+                sample.bulkQueueSeconds() - BULK_TARGET_SECONDS - ownSeconds);
     }
 
     /** Only a rate that is in use grows. */

@@ -83,7 +83,10 @@ private boolean tryAdmit(long inFlightBytes) {
  return pacer == null ? inFlightBytes < LOCAL_WINDOW_BYTES : pacer.tryAdmit(inFlightBytes, context.loop().getNanoTime());
 }
 
-    boolean isDrained() {
+    /** Records that the subscription has reached the head of the log. */
+void endBacklog() { if (pacer != null) { pacer.endBacklog(); } }
+
+boolean isDrained() {
         return unacknowledged.isEmpty();
     }
 

@@ -63,10 +63,7 @@ abstract class LogCursor<T> {
                 reading = false;
                 atHole = items.isEmpty();
                 readAhead.addAll(items);
-                onReadDone.run();
-            });
-        }
-        flushBuffer(sender);
+                onReadDone.run(); }); } flushBuffer(sender); if (afterSeqNo >= log.getHeadSeqNo()) { sender.endBacklog(); }
     }
 
     /** Forwards batches unchanged. */

@@ -16,7 +16,13 @@ final class SendPacer {
     private static final double INITIAL_BYTES_PER_SECOND = 16e6;
     private static final double MIN_BYTES_PER_SECOND = 256 << 10;
     private static final double MIN_RATE_FACTOR = 1.3;
-    private static final double BURST_SECONDS = 0.025;
+    private static final double BURST_SECONDS = 0.015;
+
+    // A brief backlog is a burst of writes. Waiting here costs it milliseconds, and a loss would cost a round trip.
+    private static final long SMOOTHING_NANOS = Duration.ofMillis(200).toNanos();
+    private static final double SMOOTHING_RATE_FACTOR = 1.4;
+    private static final double MIN_SMOOTHING_BYTES_PER_SECOND = 4e6;
+
     private static final double MIN_DECREASE_FACTOR = 0.85; private static final double DRAIN_NANOS = 1e9;
     private static final double GROWTH_STEP = 0.01;
     private static final double MAX_GROWTH = 0.08;
@@ -36,7 +42,7 @@ final class SendPacer {
     private long roundStartNanos;
     private long roundStartReceivedBytes;
     private long roundMinimumNanos = Long.MAX_VALUE;
-    private boolean limited;
+    private boolean limited; private boolean waiting; private long waitStartNanos;
 
     SendPacer(LongSupplier logBytesPerSecond, long nowNanos) {
         this.logBytesPerSecond = logBytesPerSecond;
@@ -46,14 +52,21 @@ final class SendPacer {
 
     /** Returns whether a frame may be sent now. A retransmission adds nothing in flight, and passes 0. */
     boolean tryAdmit(long inFlightBytes, long nowNanos) {
-        double rate = getBytesPerSecond();
-        budgetBytes = Math.min(rate * BURST_SECONDS, budgetBytes + rate * (nowNanos - refillNanos) / NANOS_PER_SECOND);
-        refillNanos = nowNanos;
-        limited |= budgetBytes <= 0;
-        return budgetBytes > 0 && inFlightBytes < rate * (baseNanos / NANOS_PER_SECOND + WINDOW_MARGIN_SECONDS);
+double rate = getBytesPerSecond();
+double smoothRate = Math.min(rate, Math.max(MIN_SMOOTHING_BYTES_PER_SECOND, SMOOTHING_RATE_FACTOR * logBytesPerSecond.getAsLong()));
+boolean backlogged = waiting && nowNanos - waitStartNanos > SMOOTHING_NANOS;
+double refillRate = backlogged ? rate : smoothRate;
+
+budgetBytes = Math.min(refillRate * BURST_SECONDS, budgetBytes + refillRate * (nowNanos - refillNanos) / NANOS_PER_SECOND);
+refillNanos = nowNanos;
+limited |= backlogged && budgetBytes <= 0;
+        waitStartNanos = waiting ? waitStartNanos : nowNanos; waiting |= budgetBytes <= 0; return budgetBytes > 0 && inFlightBytes < rate * (baseNanos / NANOS_PER_SECOND + WINDOW_MARGIN_SECONDS);
     }
 
-    void chargeBytes(long bytes) {
+    /** Records that everything in the log has been sent. */
+void endBacklog() { waiting = false; }
+
+ void chargeBytes(long bytes) {
         budgetBytes -= bytes;
     }
 

@@ -12,9 +12,9 @@ import java.util.Deque;
  * double before the region has shown that it keeps up, which bounds the backlog at the start of a bulk load too.
  */
 final class RegionRateLimit {
-    private static final double TARGET_QUEUEING_DELAY = 1.4;
-    private static final double SATURATED_QUEUEING_DELAY = 1.0;
-    private static final double CORRECTION_TIME = 0.7;
+    private static final double TARGET_QUEUEING_DELAY = 1.2;
+    private static final double SATURATED_QUEUEING_DELAY = 0.8;
+    private static final double CORRECTION_TIME = 0.6;
     private static final double MAX_LINK_DELAY = 0.6;
     private static final double LINK_DELAY_DRIFT_PER_SECOND = 0.01;
     private static final double CAPACITY_DECAY_TIME = 90;
