@@ -17,7 +17,9 @@ private static final int STRIPE_COUNT = 4;
 private static final double MAX_CHUNK_SECONDS = 0.25;
     private static final double INITIAL_BYTES_PER_SECOND = 1 << 20;
     private static final double MIN_BYTES_PER_SECOND = 32 << 10;
-    private static final double GUARANTEED_SHARE = 0.1;
+    
+/** Slightly over a tenth, because a standing queue keeps the delivered rate below the limit. */
+private static final double GUARANTEED_SHARE = 0.11;
 
     // Per round, as shares of both lanes' rate. An excess of 1% adds 3.5 ms of queue in each round of 350 ms.
     private static final double GROWTH_STEP = 0.0003;
@@ -39,7 +41,7 @@ private static final double MAX_CHUNK_SECONDS = 0.25;
     private static final double REPEATED_DECREASE_ROUNDS = 8;
     private static final double AVERAGING_SECONDS = 0.5;
     private static final double LIVE_RISE_SECONDS = 2;
-    private static final double LIVE_FALL_SECONDS = 8;
+    private static final double LIVE_FALL_SECONDS = 15;
 
     /**
      * One control interval.
@@ -116,7 +118,7 @@ private static final double MAX_CHUNK_SECONDS = 0.25;
     /** Only a rate that is in use grows. */
     private double computeGrowth() {
         double totalRate = reservedLiveRate + spareRate;
-        if (totalRate - liveRate - bulkRate > totalRate / 4 + INITIAL_BYTES_PER_SECOND / 4) {
+        if (totalRate - liveRate - bulkRate > totalRate / 5 + INITIAL_BYTES_PER_SECOND / 4) {
             return 0;
         }
         double growth = GROWTH_STEP * roundsSinceDecrease;

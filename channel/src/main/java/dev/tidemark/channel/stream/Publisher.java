@@ -64,7 +64,8 @@ public final class Publisher implements AutoCloseable {
         timers = List.of(
                 loop.schedulePeriodically(TIMER_INTERVAL, this::serveSubscriptions),
                 loop.schedulePeriodically(Duration.ofSeconds(1), () -> {
-                    logBytesPerSecond = bytesThisSecond;
+                    // It falls slowly, because writes that flow control has held back return at once.
+ logBytesPerSecond = Math.max(bytesThisSecond, logBytesPerSecond - logBytesPerSecond / 10);
                     bytesThisSecond = 0;
                 }));
         endpoint.onMessage(Subscribe.class, loop, this::handleSubscribe);

@@ -19,7 +19,7 @@ final class SendPacer {
     private static final double BURST_SECONDS = 0.015;
 
     // A brief backlog is a burst of writes. Waiting here costs it milliseconds, and a loss would cost a round trip.
-    private static final long SMOOTHING_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long SMOOTHING_NANOS = Duration.ofMillis(120).toNanos();
     private static final double SMOOTHING_RATE_FACTOR = 1.4;
     private static final double MIN_SMOOTHING_BYTES_PER_SECOND = 4e6;
 

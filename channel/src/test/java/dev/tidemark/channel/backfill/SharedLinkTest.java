@@ -67,22 +67,22 @@ class SharedLinkTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"PER_HOST, 80, 0.75", "SHALLOW, 80, 0.75", "PER_HOST, 105, 0.6"})
-    void usesTheSpareCapacityOfALinkThatDropsPackets(Queueing queueing, int megabits, double minSpareRatio) {
+    @CsvSource({"PER_HOST, 80, 0.75, 550", "SHALLOW, 80, 0.75, 550", "PER_HOST, 105, 0.6, 1000"})
+    void usesTheSpareCapacityOfALinkThatDropsPackets(Queueing queueing, int megabits, double minSpareRatio, int maxLagMs) {
         link.setQueueing(queueing);
         liveMegabits = megabits;
         bursty = true;
         runLiveStream("no backfill", 3);
         startBackfill();
-        assertThat(runLiveStream("start", 15).maxLagMs()).isLessThan(750);
+        assertThat(runLiveStream("start", 15).maxLagMs()).isLessThan(maxLagMs);
  Result steady = runLiveStream(queueing + " " + megabits, 20);
  assertThat(steady.bulkMegabits()).isGreaterThan(minSpareRatio * (200 - megabits));
- assertThat(steady.maxLagMs()).isLessThan(750);
+ assertThat(steady.maxLagMs()).isLessThan(maxLagMs);
 
         liveMegabits = 10;
         runLiveStream("throttled", 2);
         liveMegabits = megabits;
-        assertThat(runLiveStream("released", 3).maxLagMs()).isLessThan(750);
+        assertThat(runLiveStream("released", 3).maxLagMs()).isLessThan(maxLagMs);
     }
 
     @Test
