@@ -203,7 +203,12 @@ public final class ShapedLink {
             if (context.isInRegion(destination.node())) {
                 delegate.send(destination, lane, message);
             } else {
-                sendPayload(context.node().name(), destination.node(), lane, message, () -> delegate.send(destination, lane, message));
+                sendPayload(
+                        context.node().name(),
+                        destination.node(),
+                        lane,
+                        message,
+                        () -> delegate.send(destination, lane, message));
             }
         }
 
@@ -228,7 +233,12 @@ public final class ShapedLink {
                             return CompletableFuture.completedFuture(response);
                         }
                         CompletableFuture<R> delayed = new CompletableFuture<>();
-                        sendPayload(context.node().name(), sender.node(), Lane.BULK, response, () -> delayed.complete(response));
+                        sendPayload(
+                                context.node().name(),
+                                sender.node(),
+                                Lane.BULK,
+                                response,
+                                () -> delayed.complete(response));
                         return delayed;
                     }));
         }
@@ -239,4 +249,3 @@ public final class ShapedLink {
         }
     }
 }
-

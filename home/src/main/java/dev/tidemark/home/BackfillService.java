@@ -1,11 +1,10 @@
 package dev.tidemark.home;
 
-import dev.tidemark.core.runtime.ThreadPriority;
-import java.util.concurrent.ThreadFactory;
 import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.core.runtime.ThreadPriority;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.RangeScan;
 import dev.tidemark.transport.RoleContext;
@@ -14,6 +13,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -28,13 +28,15 @@ final class BackfillService implements AutoCloseable {
     BackfillService(RoleContext context, DocumentStore store) {
         this.store = store;
         int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-ThreadFactory threads = Thread.ofPlatform().name("home-backfill-", 0).daemon().factory();
+        ThreadFactory threads =
+                Thread.ofPlatform().name("home-backfill-", 0).daemon().factory();
         executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT), ThreadPriority.createBulkFactory(threads));
+                new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
+                ThreadPriority.createBulkFactory(threads));
         sentDocuments = context.metrics().counter("tidemark.home.backfill.documents");
         context.endpoint().onRequest(BackfillRequest.class, Runnable::run, (_, request) -> submitRequest(request));
     }

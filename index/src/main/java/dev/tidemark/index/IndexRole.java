@@ -1,9 +1,5 @@
 package dev.tidemark.index;
 
-import java.util.function.UnaryOperator;
-import dev.tidemark.index.runtime.LiveDelayMonitor;
-import dev.tidemark.index.runtime.BulkExecutor;
-import java.lang.management.ManagementFactory;
 import dev.tidemark.channel.RelayChannelClient;
 import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
@@ -14,14 +10,17 @@ import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
+import dev.tidemark.index.runtime.BulkExecutor;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.index.search.ShardSearchService;
 import dev.tidemark.index.verify.ReplicaVerifyService;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +33,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /** The index role of a node: its replicas on Lucene, and the searches on them. */
 public final class IndexRole implements ShardViews, AutoCloseable {
@@ -60,7 +60,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private IndexRole(RoleContext context, Path directory) throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
         LiveDelayMonitor liveDelays = new LiveDelayMonitor(context.loop(), this::executeSearchProbe);
-IndexExecutors executors = new IndexExecutors(
+        IndexExecutors executors = new IndexExecutors(
                 createPool("index-live-", Math.max(4, coreCount), UnaryOperator.identity()),
                 createBulkExecutor(context, coreCount, liveDelays),
                 createPool("index-disk-", DISK_THREAD_COUNT, UnaryOperator.identity()));
@@ -74,7 +74,9 @@ IndexExecutors executors = new IndexExecutors(
                 context,
                 storage,
                 RelayChannelClient.start(context),
-                new BackfillClient(context)::fetchFromHome, executors, liveDelays,
+                new BackfillClient(context)::fetchFromHome,
+                executors,
+                liveDelays,
                 metrics);
         replicas = new ReplicaManager(
                 services,
@@ -144,7 +146,12 @@ IndexExecutors executors = new IndexExecutors(
     }
 
     private Executor createBulkExecutor(RoleContext context, int coreCount, LiveDelayMonitor liveDelays) {
-        BulkExecutor executor = new BulkExecutor(context.loop(), createPool("index-bulk-", coreCount, ThreadPriority::createBulkFactory), coreCount, liveDelays, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+        BulkExecutor executor = new BulkExecutor(
+                context.loop(),
+                createPool("index-bulk-", coreCount, ThreadPriority::createBulkFactory),
+                coreCount,
+                liveDelays,
+                ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         Gauge.builder("tidemark.backfill.cpu.limit", executor, BulkExecutor::getLimitCores)
                 .description("The cores that backfills may use on this node")
                 .register(context.metrics());

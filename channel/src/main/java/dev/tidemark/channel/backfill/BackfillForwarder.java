@@ -74,7 +74,9 @@ public final class BackfillForwarder implements AutoCloseable {
     private long intervalStartNanos;
     private long intervalLiveBytes;
     private long intervalBulkBytes;
-    private @Nullable Address liveSender; private @Nullable Address wanSource; private int nextSourceIndex;
+    private @Nullable Address liveSender;
+    private @Nullable Address wanSource;
+    private int nextSourceIndex;
 
     private double averageChunkBytes = INITIAL_CHUNK_BYTES;
 
@@ -86,8 +88,9 @@ public final class BackfillForwarder implements AutoCloseable {
     public BackfillForwarder(RoleContext context, Route route) {
         this.context = context;
         this.route = route;
-// The regions start at different sources, which spreads the scans.
-nextSourceIndex = context.getTopology().listRegions().indexOf(context.node().region());
+        // The regions start at different sources, which spreads the scans.
+        nextSourceIndex =
+                context.getTopology().listRegions().indexOf(context.node().region());
         budgetNanos = context.loop().getNanoTime();
         intervalStartNanos = budgetNanos;
         controlTimer = context.loop().schedulePeriodically(CONTROL_INTERVAL, this::closeInterval);
@@ -202,7 +205,9 @@ nextSourceIndex = context.getTopology().listRegions().indexOf(context.node().reg
                     if (failure == null) {
                         recordChunk(source, response);
                         pending.result().complete(new TimedChunk(context.loop().getNanoTime(), response.chunk()));
-                    } else { wanSource = source.equals(wanSource) ? null : wanSource; pending.result().completeExceptionally(PacedBackfillRequest.toApiException(failure));
+                    } else {
+                        wanSource = source.equals(wanSource) ? null : wanSource;
+                        pending.result().completeExceptionally(PacedBackfillRequest.toApiException(failure));
                     }
                     dispatchRequests();
                 }));
@@ -215,7 +220,8 @@ nextSourceIndex = context.getTopology().listRegions().indexOf(context.node().reg
     private Address selectSource() {
         Address selected = wanSource;
         if (selected == null || sources.stream().map(Source::address).noneMatch(selected::equals)) {
-            selected = sources.get(Math.floorMod(nextSourceIndex++, sources.size())).address();
+            selected = sources.get(Math.floorMod(nextSourceIndex++, sources.size()))
+                    .address();
             wanSource = context.isInRegion(selected.node()) ? null : selected;
         }
         return selected;

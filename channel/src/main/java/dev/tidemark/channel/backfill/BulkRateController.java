@@ -9,17 +9,15 @@ final class BulkRateController {
     private static final double LIVE_TARGET_SECONDS = 0.008;
     private static final double BULK_TARGET_SECONDS = 0.02;
 
-    
-
     /** TCP may pace a chunk at the rate of its own connection. */
-private static final int STRIPE_COUNT = 4;
+    private static final int STRIPE_COUNT = 4;
 
-private static final double MAX_CHUNK_SECONDS = 0.25;
+    private static final double MAX_CHUNK_SECONDS = 0.25;
     private static final double INITIAL_BYTES_PER_SECOND = 1 << 20;
     private static final double MIN_BYTES_PER_SECOND = 32 << 10;
-    
-/** Slightly over a tenth, because a standing queue keeps the delivered rate below the limit. */
-private static final double GUARANTEED_SHARE = 0.11;
+
+    /** Slightly over a tenth, because a standing queue keeps the delivered rate below the limit. */
+    private static final double GUARANTEED_SHARE = 0.11;
 
     // Per round, as shares of both lanes' rate. An excess of 1% adds 3.5 ms of queue in each round of 350 ms.
     private static final double GROWTH_STEP = 0.0003;
@@ -31,9 +29,9 @@ private static final double GUARANTEED_SHARE = 0.11;
     private static final double DECREASE_FACTOR = 0.85;
 
     /** The limit yields at once and in proportion to the excess delay, down to this factor, and returns with it. */
- private static final double MIN_DRAIN_FACTOR = 0.3;
+    private static final double MIN_DRAIN_FACTOR = 0.3;
 
- private static final double DRAIN_SECONDS = 0.04;
+    private static final double DRAIN_SECONDS = 0.04;
 
     /** A delay that lasts or returns within this many rounds of a decrease shows that the decrease was too small. */
     private static final double MIN_DECREASE_ROUNDS = 3;
@@ -95,7 +93,8 @@ private static final double GUARANTEED_SHARE = 0.11;
         }
         double guaranteedRate = Math.max(GUARANTEED_SHARE * (liveRate + bulkRate), MIN_BYTES_PER_SECOND);
         spareRate = Math.max(spareRate, guaranteedRate);
-        double drainFactor = Math.clamp(1 - latestExcessSeconds / DRAIN_SECONDS, MIN_DRAIN_FACTOR, 1); limit = Math.max(drainFactor * spareRate, guaranteedRate);
+        double drainFactor = Math.clamp(1 - latestExcessSeconds / DRAIN_SECONDS, MIN_DRAIN_FACTOR, 1);
+        limit = Math.max(drainFactor * spareRate, guaranteedRate);
     }
 
     /** Returns the change. It falls slowly, because the capacity that flow control frees is soon needed again. */

@@ -1,7 +1,5 @@
 package dev.tidemark.channel.stream;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
 import dev.tidemark.channel.stream.StreamMessages.Credit;
 import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.channel.stream.StreamMessages.StreamHeartbeat;
@@ -16,6 +14,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers one subscription's frames reliably. A frame is lost once a message sent sufficiently later has arrived
@@ -35,21 +35,21 @@ final class FrameSender {
     private static final double RETRANSMIT_RATIO = 0.05;
 
     private static final long MAX_RETRANSMIT_BUDGET_BYTES = 256 << 10;
-private static final long LOCAL_WINDOW_BYTES = 8 << 20;
+    private static final long LOCAL_WINDOW_BYTES = 8 << 20;
 
     private final RoleContext context;
     private final Address subscriber;
     private final long subscriptionId;
     private final long minReorderNanos;
     private final Counter retransmitCounter;
-    
-/** Null inside a region. */
-private final @Nullable SendPacer pacer;
 
+    /** Null inside a region. */
+    private final @Nullable SendPacer pacer;
 
     private final NavigableMap<Long, Frame> unacknowledged = new TreeMap<>();
     private long reorderNanos;
-    private long minRoundTripNanos = Long.MAX_VALUE; private long frameCount;
+    private long minRoundTripNanos = Long.MAX_VALUE;
+    private long frameCount;
     private long sentBytes;
     private long receivedBytes;
     private long creditBytes;
@@ -77,16 +77,23 @@ private final @Nullable SendPacer pacer;
     }
 
     boolean canSend() {
-        return sentBytes < creditBytes && tryAdmit(sentBytes - receivedBytes); }
+        return sentBytes < creditBytes && tryAdmit(sentBytes - receivedBytes);
+    }
 
-private boolean tryAdmit(long inFlightBytes) {
- return pacer == null ? inFlightBytes < LOCAL_WINDOW_BYTES : pacer.tryAdmit(inFlightBytes, context.loop().getNanoTime());
-}
+    private boolean tryAdmit(long inFlightBytes) {
+        return pacer == null
+                ? inFlightBytes < LOCAL_WINDOW_BYTES
+                : pacer.tryAdmit(inFlightBytes, context.loop().getNanoTime());
+    }
 
     /** Records that the subscription has reached the head of the log. */
-void endBacklog() { if (pacer != null) { pacer.endBacklog(); } }
+    void endBacklog() {
+        if (pacer != null) {
+            pacer.endBacklog();
+        }
+    }
 
-boolean isDrained() {
+    boolean isDrained() {
         return unacknowledged.isEmpty();
     }
 
@@ -137,7 +144,10 @@ boolean isDrained() {
                 });
         if (credit.echoNanos() - newestEchoNanos > 0) {
             newestEchoNanos = credit.echoNanos();
-            minRoundTripNanos = Math.min(minRoundTripNanos, lastHeardNanos - newestEchoNanos); if (pacer != null) { pacer.recordRoundTrip(newestEchoNanos, receivedBytes, lastHeardNanos); }
+            minRoundTripNanos = Math.min(minRoundTripNanos, lastHeardNanos - newestEchoNanos);
+            if (pacer != null) {
+                pacer.recordRoundTrip(newestEchoNanos, receivedBytes, lastHeardNanos);
+            }
             retransmitLostFrames();
         }
         return true;
@@ -145,7 +155,8 @@ boolean isDrained() {
 
     /** A frame that is acknowledged within half a round trip of its retransmission was late, not lost. */
     private void adjustReorderWindow(Frame acknowledged) {
-        boolean spurious = minRoundTripNanos != Long.MAX_VALUE && lastHeardNanos - acknowledged.sentNanos() < minRoundTripNanos / 2;
+        boolean spurious = minRoundTripNanos != Long.MAX_VALUE
+                && lastHeardNanos - acknowledged.sentNanos() < minRoundTripNanos / 2;
         reorderNanos = Math.clamp(
                 spurious ? reorderNanos + reorderNanos / 4 : reorderNanos - reorderNanos / 512,
                 minReorderNanos,
@@ -156,7 +167,10 @@ boolean isDrained() {
         List<Frame> overtaken = unacknowledged.values().stream()
                 .filter(frame -> newestEchoNanos - frame.sentNanos() > reorderNanos)
                 .toList();
-        for (Frame frame : overtaken) { if (!tryAdmit(0)) { return; }
+        for (Frame frame : overtaken) {
+            if (!tryAdmit(0)) {
+                return;
+            }
             if (retransmitBudgetBytes > 0) {
                 retransmitBudgetBytes -= StreamMessages.getCreditBytes(frame.batch());
             } else if (newestEchoNanos - frame.sentNanos() < CERTAIN_LOSS_NANOS) {
@@ -170,7 +184,10 @@ boolean isDrained() {
     private void sendFrame(long frameNumber, Batch batch) {
         lastSentNanos = context.loop().getNanoTime();
         Frame frame = new Frame(subscriptionId, frameNumber, lastSentNanos, batch);
-        unacknowledged.put(frameNumber, frame); if (pacer != null) { pacer.chargeBytes(StreamMessages.getCreditBytes(batch)); }
+        unacknowledged.put(frameNumber, frame);
+        if (pacer != null) {
+            pacer.chargeBytes(StreamMessages.getCreditBytes(batch));
+        }
         context.endpoint().send(subscriber, Lane.LIVE, frame);
     }
 }

@@ -63,7 +63,13 @@ abstract class LogCursor<T> {
                 reading = false;
                 atHole = items.isEmpty();
                 readAhead.addAll(items);
-                onReadDone.run(); }); } flushBuffer(sender); if (afterSeqNo >= log.getHeadSeqNo()) { sender.endBacklog(); }
+                onReadDone.run();
+            });
+        }
+        flushBuffer(sender);
+        if (afterSeqNo >= log.getHeadSeqNo()) {
+            sender.endBacklog();
+        }
     }
 
     /** Forwards batches unchanged. */

@@ -27,9 +27,8 @@ public final class ProgressTracker {
 
     /** Records the heads of the group, and returns the members that do not lag. */
     public List<Subscriber.Source> selectCurrent(List<Subscriber.Source> group, long ownHeadSeqNo, long nowNanos) {
-        long headSeqNo = group.stream()
-                .mapToLong(Subscriber.Source::getProgressSeqNo)
-                .reduce(ownHeadSeqNo, Math::max);
+        long headSeqNo =
+                group.stream().mapToLong(Subscriber.Source::getProgressSeqNo).reduce(ownHeadSeqNo, Math::max);
         samples.addLast(new Sample(nowNanos, headSeqNo));
         while (nowNanos - samples.getFirst().nanoTime() >= maxLagNanos) {
             requiredSeqNo = samples.removeFirst().headSeqNo();

@@ -65,7 +65,7 @@ public final class Publisher implements AutoCloseable {
                 loop.schedulePeriodically(TIMER_INTERVAL, this::serveSubscriptions),
                 loop.schedulePeriodically(Duration.ofSeconds(1), () -> {
                     // It falls slowly, because writes that flow control has held back return at once.
- logBytesPerSecond = Math.max(bytesThisSecond, logBytesPerSecond - logBytesPerSecond / 10);
+                    logBytesPerSecond = Math.max(bytesThisSecond, logBytesPerSecond - logBytesPerSecond / 10);
                     bytesThisSecond = 0;
                 }));
         endpoint.onMessage(Subscribe.class, loop, this::handleSubscribe);
@@ -111,8 +111,9 @@ public final class Publisher implements AutoCloseable {
             LogCursor<?> cursor = filter == null
                     ? new LogCursor.Unfiltered(log, request.afterSeqNo())
                     : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedBatches);
-            
-            FrameSender sender = new FrameSender(context, subscriber, request, () -> logBytesPerSecond, retransmitCounter);
+
+            FrameSender sender =
+                    new FrameSender(context, subscriber, request, () -> logBytesPerSecond, retransmitCounter);
             subscription = new Subscription(subscriber, request, sender, cursor);
             subscriptions.put(request.subscriptionId(), subscription);
         }

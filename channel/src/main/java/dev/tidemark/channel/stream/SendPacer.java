@@ -23,7 +23,8 @@ final class SendPacer {
     private static final double SMOOTHING_RATE_FACTOR = 1.4;
     private static final double MIN_SMOOTHING_BYTES_PER_SECOND = 4e6;
 
-    private static final double MIN_DECREASE_FACTOR = 0.85; private static final double DRAIN_NANOS = 1e9;
+    private static final double MIN_DECREASE_FACTOR = 0.85;
+    private static final double DRAIN_NANOS = 1e9;
     private static final double GROWTH_STEP = 0.01;
     private static final double MAX_GROWTH = 0.08;
 
@@ -38,11 +39,14 @@ final class SendPacer {
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     private double growth = MAX_GROWTH;
     private double budgetBytes = INITIAL_BYTES_PER_SECOND * BURST_SECONDS;
-    private double previousDeliveredBytesPerSecond; private long refillNanos;
+    private double previousDeliveredBytesPerSecond;
+    private long refillNanos;
     private long roundStartNanos;
     private long roundStartReceivedBytes;
     private long roundMinimumNanos = Long.MAX_VALUE;
-    private boolean limited; private boolean waiting; private long waitStartNanos;
+    private boolean limited;
+    private boolean waiting;
+    private long waitStartNanos;
 
     SendPacer(LongSupplier logBytesPerSecond, long nowNanos) {
         this.logBytesPerSecond = logBytesPerSecond;
@@ -52,21 +56,27 @@ final class SendPacer {
 
     /** Returns whether a frame may be sent now. A retransmission adds nothing in flight, and passes 0. */
     boolean tryAdmit(long inFlightBytes, long nowNanos) {
-double rate = getBytesPerSecond();
-double smoothRate = Math.min(rate, Math.max(MIN_SMOOTHING_BYTES_PER_SECOND, SMOOTHING_RATE_FACTOR * logBytesPerSecond.getAsLong()));
-boolean backlogged = waiting && nowNanos - waitStartNanos > SMOOTHING_NANOS;
-double refillRate = backlogged ? rate : smoothRate;
+        double rate = getBytesPerSecond();
+        double smoothRate = Math.min(
+                rate, Math.max(MIN_SMOOTHING_BYTES_PER_SECOND, SMOOTHING_RATE_FACTOR * logBytesPerSecond.getAsLong()));
+        boolean backlogged = waiting && nowNanos - waitStartNanos > SMOOTHING_NANOS;
+        double refillRate = backlogged ? rate : smoothRate;
 
-budgetBytes = Math.min(refillRate * BURST_SECONDS, budgetBytes + refillRate * (nowNanos - refillNanos) / NANOS_PER_SECOND);
-refillNanos = nowNanos;
-limited |= backlogged && budgetBytes <= 0;
-        waitStartNanos = waiting ? waitStartNanos : nowNanos; waiting |= budgetBytes <= 0; return budgetBytes > 0 && inFlightBytes < rate * (baseNanos / NANOS_PER_SECOND + WINDOW_MARGIN_SECONDS);
+        budgetBytes = Math.min(
+                refillRate * BURST_SECONDS, budgetBytes + refillRate * (nowNanos - refillNanos) / NANOS_PER_SECOND);
+        refillNanos = nowNanos;
+        limited |= backlogged && budgetBytes <= 0;
+        waitStartNanos = waiting ? waitStartNanos : nowNanos;
+        waiting |= budgetBytes <= 0;
+        return budgetBytes > 0 && inFlightBytes < rate * (baseNanos / NANOS_PER_SECOND + WINDOW_MARGIN_SECONDS);
     }
 
     /** Records that everything in the log has been sent. */
-void endBacklog() { waiting = false; }
+    void endBacklog() {
+        waiting = false;
+    }
 
- void chargeBytes(long bytes) {
+    void chargeBytes(long bytes) {
         budgetBytes -= bytes;
     }
 
@@ -94,10 +104,12 @@ void endBacklog() { waiting = false; }
 
         double rate = getBytesPerSecond();
         long queueNanos = roundMinimumNanos - baseNanos;
-// A loss holds deliveries back in one round, and releases them in the next.
-double capacity = Math.max(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
-previousDeliveredBytesPerSecond = deliveredBytesPerSecond;
-if (queueNanos > TARGET_DELAY_NANOS) { bytesPerSecond = Math.max(MIN_DECREASE_FACTOR, 1 - queueNanos / DRAIN_NANOS) * Math.clamp(capacity, rate / 4, rate);
+        // A loss holds deliveries back in one round, and releases them in the next.
+        double capacity = Math.max(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
+        previousDeliveredBytesPerSecond = deliveredBytesPerSecond;
+        if (queueNanos > TARGET_DELAY_NANOS) {
+            bytesPerSecond =
+                    Math.max(MIN_DECREASE_FACTOR, 1 - queueNanos / DRAIN_NANOS) * Math.clamp(capacity, rate / 4, rate);
             growth = 0;
         } else {
             growth = Math.min(MAX_GROWTH, growth + GROWTH_STEP);

@@ -44,12 +44,12 @@ public final class Subscriber implements AutoCloseable {
      * @param streamedSeqNo the highest position of the frames that have arrived from it since that status
      * @param heardNanos the arrival of the newest of those frames, or of the status
      */
-    public record Source(Address address, SourceStatus status, long receivedNanos, long streamedSeqNo, long heardNanos) {
+    public record Source(
+            Address address, SourceStatus status, long receivedNanos, long streamedSeqNo, long heardNanos) {
         /** Returns the position that the source is known to have reached. */
         public long getProgressSeqNo() {
             return Math.max(status.getHeadSeqNo(), streamedSeqNo);
         }
-
 
         public long getRoundTripNanos() {
             return receivedNanos - status.echoNanos();
@@ -75,8 +75,7 @@ public final class Subscriber implements AutoCloseable {
             streams.values().removeIf(InboundStream::isClosed);
             List.copyOf(streams.values()).forEach(InboundStream::checkProgress);
         });
-        endpoint.onMessage(
-                Frame.class, loop, this::handleFrame);
+        endpoint.onMessage(Frame.class, loop, this::handleFrame);
         endpoint.onMessage(
                 StreamHeartbeat.class,
                 loop,
@@ -131,8 +130,9 @@ public final class Subscriber implements AutoCloseable {
             long maxSilenceNanos = context.loop().scaleTimeout(local ? LOCAL_SILENCE_NANOS : WAN_SILENCE_NANOS);
             // Heartbeats with the relays of every other region would be most of an idle node's traffic.
             boolean monitored = local || role == Role.LOG;
-            boolean answers = (!monitored || context.endpoint().isResponsive(node)) && getSilenceNanos(node, role) < maxSilenceNanos;
- if (source != null && (answers || isStreaming(source))) {
+            boolean answers = (!monitored || context.endpoint().isResponsive(node))
+                    && getSilenceNanos(node, role) < maxSilenceNanos;
+            if (source != null && (answers || isStreaming(source))) {
                 live.add(source);
             }
         }
@@ -154,14 +154,22 @@ public final class Subscriber implements AutoCloseable {
         Source known = sources.get(sender);
         if (known != null && !context.isInRegion(sender.node())) {
             long streamedSeqNo = Math.max(known.streamedSeqNo(), frame.batch().lastSeqNo());
-            sources.put(sender, new Source(sender, known.status(), known.receivedNanos(), streamedSeqNo, context.loop().getNanoTime()));
+            sources.put(
+                    sender,
+                    new Source(
+                            sender,
+                            known.status(),
+                            known.receivedNanos(),
+                            streamedSeqNo,
+                            context.loop().getNanoTime()));
         }
         dispatch(frame.subscriptionId(), stream -> stream.handleFrame(frame));
     }
 
     private boolean isStreaming(Source source) {
         long nowNanos = context.loop().getNanoTime();
-        return source.streamedSeqNo() > 0 && nowNanos - source.heardNanos() < STREAM_GAP_NANOS
+        return source.streamedSeqNo() > 0
+                && nowNanos - source.heardNanos() < STREAM_GAP_NANOS
                 && nowNanos - source.receivedNanos() < context.loop().scaleTimeout(STREAMING_SILENCE_NANOS);
     }
 

@@ -1,34 +1,35 @@
 package dev.tidemark.channel.backfill;
 
-import java.util.HashMap;
-import java.util.Random;
-import dev.tidemark.channel.ShapedLink.Queueing;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.ShapedLink;
+import dev.tidemark.channel.ShapedLink.Queueing;
 import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork.MessageFaults;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The live stream and backfills on one link with a round trip of 250 ms, in virtual time. */
 class SharedLinkTest {
     private static final int BATCHES_PER_SECOND = 200;
-    
 
     private record Result(long medianLagMs, long maxLagMs, double bulkMegabits) {}
 
@@ -39,7 +40,11 @@ class SharedLinkTest {
     private final ShapedLink link = channel.shapeLink(200);
     private final Deque<SentTick> undeliveredTicks = new ArrayDeque<>();
     private final List<Long> lagsMs = new ArrayList<>();
-    private final Random random = new Random(1); private final Map<Integer, byte[]> payloadsByKilobytes = new HashMap<>(); private int liveMegabits = 70; private boolean bursty; private long bulkBytes;
+    private final Random random = new Random(1);
+    private final Map<Integer, byte[]> payloadsByKilobytes = new HashMap<>();
+    private int liveMegabits = 70;
+    private boolean bursty;
+    private long bulkBytes;
 
     SharedLinkTest() {
         channel.startNodes();
@@ -68,16 +73,17 @@ class SharedLinkTest {
 
     @ParameterizedTest
     @CsvSource({"PER_HOST, 80, 0.75, 550", "SHALLOW, 80, 0.75, 550", "PER_HOST, 105, 0.6, 1000"})
-    void usesTheSpareCapacityOfALinkThatDropsPackets(Queueing queueing, int megabits, double minSpareRatio, int maxLagMs) {
+    void usesTheSpareCapacityOfALinkThatDropsPackets(
+            Queueing queueing, int megabits, double minSpareRatio, int maxLagMs) {
         link.setQueueing(queueing);
         liveMegabits = megabits;
         bursty = true;
         runLiveStream("no backfill", 3);
         startBackfill();
         assertThat(runLiveStream("start", 15).maxLagMs()).isLessThan(maxLagMs);
- Result steady = runLiveStream(queueing + " " + megabits, 20);
- assertThat(steady.bulkMegabits()).isGreaterThan(minSpareRatio * (200 - megabits));
- assertThat(steady.maxLagMs()).isLessThan(maxLagMs);
+        Result steady = runLiveStream(queueing + " " + megabits, 20);
+        assertThat(steady.bulkMegabits()).isGreaterThan(minSpareRatio * (200 - megabits));
+        assertThat(steady.maxLagMs()).isLessThan(maxLagMs);
 
         liveMegabits = 10;
         runLiveStream("throttled", 2);
@@ -100,11 +106,13 @@ class SharedLinkTest {
     void keepsAParentWhoseStatusesAreDelayedByALoss() {
         runLiveStream("start", 1);
         link.stallControlLane("home-1", "eu-1", Duration.ofMillis(800));
-        channel.simulation.addInvariant(() -> assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("home-1"));
+        channel.simulation.addInvariant(
+                () -> assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("home-1"));
         runLiveStream("stall", 2);
     }
 
-    @Test void keepsATenthOfASaturatedLink() {
+    @Test
+    void keepsATenthOfASaturatedLink() {
         link.setCapacity(72);
         startBackfill();
         runLiveStream("start", 3);
@@ -165,7 +173,12 @@ class SharedLinkTest {
         lagsMs.clear();
         bulkBytes = 0;
         for (int i = 1; i <= seconds * BATCHES_PER_SECOND; i++) {
-            double sizeFactor = bursty ? random.nextExponential() : 1; int kilobytes = (int) Math.round(sizeFactor * liveMegabits * 1e3 / 8 / BATCHES_PER_SECOND); byte[] payload = payloadsByKilobytes.computeIfAbsent(kilobytes, _ -> new byte[kilobytes * 1000]); Batch batch = channel.getHistory().addOpaqueBatch(payload, i % (BATCHES_PER_SECOND / 10) == 0);
+            double sizeFactor = bursty ? random.nextExponential() : 1;
+            int kilobytes = (int) Math.round(sizeFactor * liveMegabits * 1e3 / 8 / BATCHES_PER_SECOND);
+            byte[] payload = payloadsByKilobytes.computeIfAbsent(
+                    kilobytes,
+                    _ -> Arrays.copyOf(RecordCodec.encodeRecords(List.of(), false), Math.max(1, kilobytes) * 1000));
+            Batch batch = channel.getHistory().addOpaqueBatch(payload, i % (BATCHES_PER_SECOND / 10) == 0);
             channel.commitBatch(batch);
             if (batch.tick() != null) {
                 undeliveredTicks.addLast(new SentTick(batch.lastSeqNo(), channel.simulation.getNanoTime()));

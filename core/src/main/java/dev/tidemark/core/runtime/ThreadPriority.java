@@ -1,10 +1,10 @@
 package dev.tidemark.core.runtime;
 
-import java.util.concurrent.ThreadFactory;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,10 +20,13 @@ public final class ThreadPriority {
 
     private ThreadPriority() {}
 
-/** Returns a factory whose threads lower their priority when they start. */
-public static ThreadFactory createBulkFactory(ThreadFactory threads) {
- return worker -> threads.newThread(() -> { lowerCurrentThread(); worker.run(); });
-}
+    /** Returns a factory whose threads lower their priority when they start. */
+    public static ThreadFactory createBulkFactory(ThreadFactory threads) {
+        return worker -> threads.newThread(() -> {
+            lowerCurrentThread();
+            worker.run();
+        });
+    }
 
     /** Applies to the calling thread and the threads that it starts later. Only Linux has a nice value per thread. */
     public static void lowerCurrentThread() {

@@ -53,8 +53,11 @@ final class CatchUpLimit {
     }
 
     void updateProgress(Progress progress) {
-        double advance = samples.isEmpty() ? 0 : progress.drainedCost() - samples.getLast().drainedCost();
-        // A window that contains a restart or a pause would underestimate the rate, and slower writes would help neither.
+        double advance = samples.isEmpty()
+                ? 0
+                : progress.drainedCost() - samples.getLast().drainedCost();
+        // A window that contains a restart or a pause would underestimate the rate, and slower writes would help
+        // neither.
         if (advance < 0 || progress.time() - lastAdvanceTime > STALL_TIME || progress.backlogAge() < END_BACKLOG_AGE) {
             samples.clear();
         }

@@ -30,7 +30,7 @@ public final class FlowControl {
     private final double initialRate;
     private final long startNanos;
     private final Map<String, RegionRateLimit> regionLimits = new LinkedHashMap<>();
-    
+
     private double availableCost;
     private double refillTime;
     private double averageRateLimit = Double.POSITIVE_INFINITY;
@@ -60,13 +60,14 @@ public final class FlowControl {
      * @param slowestSeqNo the position that every live copy of those shards has applied
      */
     public void updateRegion(String region, long receivedSeqNo, long appliedSeqNo, long slowestSeqNo) {
-        
+
         regionLimits
                 .computeIfAbsent(
                         region,
                         _ -> new RegionRateLimit(
                                 tickInterval, silenceTimeout, UNMEASURED_CAPACITY_RATIO * minimumRate, initialRate))
-                .updateProgress(measureProgress(receivedSeqNo, appliedSeqNo), measureProgress(receivedSeqNo, slowestSeqNo));
+                .updateProgress(
+                        measureProgress(receivedSeqNo, appliedSeqNo), measureProgress(receivedSeqNo, slowestSeqNo));
         refillBudget();
     }
 
@@ -115,7 +116,7 @@ public final class FlowControl {
         for (RegionRateLimit regionLimit : regionLimits.values()) {
             limit = Math.min(limit, regionLimit.getLimit(time));
         }
-        
+
         double rate = Math.max(limit, minimumRate);
         availableCost = Double.isInfinite(rate)
                 ? minimumRate * BURST_SECONDS

@@ -19,10 +19,9 @@ final class RegionRateLimit {
     private static final double LINK_DELAY_DRIFT_PER_SECOND = 0.01;
     private static final double CAPACITY_DECAY_TIME = 90;
     private static final double LIVE_SAMPLE_WINDOW = 1.5;
-    
+
     private static final double RECOVERED_BACKLOG_AGE = 1;
     private static final double MAX_INITIAL_LIVE_BACKLOG_AGE = 3;
-    
 
     /**
      * A region's progress at {@code time}.
@@ -40,7 +39,9 @@ final class RegionRateLimit {
     private final double minimumCapacity;
     private double capacity;
     private double linkDelay = MAX_LINK_DELAY;
-    private CatchUpLimit catchUpLimit = CatchUpLimit.createForRegion(); private final CatchUpLimit slowestCopyLimit = CatchUpLimit.createForSlowestCopy(); private boolean recovering;
+    private CatchUpLimit catchUpLimit = CatchUpLimit.createForRegion();
+    private final CatchUpLimit slowestCopyLimit = CatchUpLimit.createForSlowestCopy();
+    private boolean recovering;
     private double limit = Double.POSITIVE_INFINITY;
 
     /** The capacity estimate starts at {@code initialCapacity}, and does not decay below {@code minimumCapacity}. */
@@ -53,18 +54,21 @@ final class RegionRateLimit {
 
     /** Returns the limit as of the last report, which may be negative; infinity if the region has become silent. */
     double getLimit(double time) {
-        return samples.isEmpty() || time - samples.getLast().time() > silenceTimeout ? Double.POSITIVE_INFINITY : Math.min(limit, slowestCopyLimit.getLimit());
+        return samples.isEmpty() || time - samples.getLast().time() > silenceTimeout
+                ? Double.POSITIVE_INFINITY
+                : Math.min(limit, slowestCopyLimit.getLimit());
     }
 
     /** {@code progress} is that of the most advanced copy of each shard. */
-void updateProgress(Progress progress, Progress slowestCopyProgress) { slowestCopyLimit.updateProgress(slowestCopyProgress);
+    void updateProgress(Progress progress, Progress slowestCopyProgress) {
+        slowestCopyLimit.updateProgress(slowestCopyProgress);
         double elapsed =
                 samples.isEmpty() ? 0 : progress.time() - samples.getLast().time();
         updateRecovering(progress, elapsed);
         linkDelay = Math.min(
                 Math.min(linkDelay + elapsed * LINK_DELAY_DRIFT_PER_SECOND, MAX_LINK_DELAY), progress.linkDelay());
         samples.addLast(progress);
-        
+
         Progress oldest = samples.removeFirst();
         while (!samples.isEmpty() && progress.time() - samples.getFirst().time() >= LIVE_SAMPLE_WINDOW) {
             oldest = samples.removeFirst();
@@ -74,7 +78,9 @@ void updateProgress(Progress progress, Progress slowestCopyProgress) { slowestCo
         double drainRate = span == 0 ? 0 : (progress.drainedCost() - oldest.drainedCost()) / span;
         if (!recovering) {
             updateLiveLimit(progress, span >= LIVE_SAMPLE_WINDOW / 3 ? drainRate : capacity, elapsed);
-        } else { catchUpLimit.updateProgress(progress); limit = catchUpLimit.getLimit();
+        } else {
+            catchUpLimit.updateProgress(progress);
+            limit = catchUpLimit.getLimit();
         }
     }
 
@@ -87,7 +93,8 @@ void updateProgress(Progress progress, Progress slowestCopyProgress) { slowestCo
         boolean wasRecovering = recovering;
         recovering = (recovering || restarted) && progress.backlogAge() >= RECOVERED_BACKLOG_AGE;
         if (restarted || recovering != wasRecovering) {
-            samples.clear(); catchUpLimit = CatchUpLimit.createForRegion();
+            samples.clear();
+            catchUpLimit = CatchUpLimit.createForRegion();
             limit = Double.POSITIVE_INFINITY;
         }
     }

@@ -134,7 +134,8 @@ class FlowControlTest {
         assertThat(getLagMs()).isLessThan(1_000);
     }
 
-    @Test void admitsMinimumRateWhileRegionIsStalled() {
+    @Test
+    void admitsMinimumRateWhileRegionIsStalled() {
         regionCapacity = 0;
         runLoad(0, 1);
         startBulkLoaders(2, Collections.nCopies(20, createIndexWrite("a", "{}")));

@@ -58,8 +58,12 @@ record ApplierFactory(
                 ? null
                 : new Backfill(
                         createBackfillEnvironment(), scope, shard, selectSource(progress), writer, progress, empty);
-        ChannelClient channel = services.liveDelays().monitorClient(services.channel(), () -> backfill == null || backfill.getProgress().isComplete());
-ShardApplier.Environment environment = new ShardApplier.Environment(channel, services.executors().live(), services.metrics());
+        ChannelClient channel = services.liveDelays()
+                .monitorClient(
+                        services.channel(),
+                        () -> backfill == null || backfill.getProgress().isComplete());
+        ShardApplier.Environment environment =
+                new ShardApplier.Environment(channel, services.executors().live(), services.metrics());
         return new ShardApplier(
                 environment, scope, new ShardFilter(shard.indexId(), getRange()), writer, start, backfill, owner);
     }

@@ -1,10 +1,10 @@
 package dev.tidemark.index.replica;
 
-import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.index.backfill.ChunkSource;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.transport.RoleContext;
 
@@ -18,5 +18,6 @@ public record NodeServices(
         NodeStorage storage,
         ChannelClient channel,
         ChunkSource homeChunks,
-        IndexExecutors executors, LiveDelayMonitor liveDelays,
+        IndexExecutors executors,
+        LiveDelayMonitor liveDelays,
         IndexMetrics metrics) {}

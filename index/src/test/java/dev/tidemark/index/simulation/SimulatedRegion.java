@@ -1,6 +1,5 @@
 package dev.tidemark.index.simulation;
 
-import dev.tidemark.index.runtime.LiveDelayMonitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.backfill.BackfillChunk;
@@ -23,6 +22,7 @@ import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
@@ -116,7 +116,8 @@ final class SimulatedRegion implements AutoCloseable {
                 storage,
                 relay.createClient(loop),
                 request -> fetchFromHome(loop, request),
-                new IndexExecutors(createExecutor(loop, 20), createExecutor(loop, 300), createExecutor(loop, 60)), new LiveDelayMonitor(loop, loop),
+                new IndexExecutors(createExecutor(loop, 20), createExecutor(loop, 300), createExecutor(loop, 60)),
+                new LiveDelayMonitor(loop, loop),
                 metrics);
         relay.statusesByNode.put(node, new LinkedHashMap<>());
         relay.liveNodes.add(node);

@@ -1,6 +1,5 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.RelayChannelClient;
 import dev.tidemark.channel.backfill.BackfillClient;
@@ -18,6 +17,7 @@ import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedDisk;
@@ -62,7 +62,9 @@ final class IndexNode {
                         history,
                         filter,
                         checkers.order().checkStream(spec.name(), afterSeqNo, filter, listener)),
-                new BackfillClient(context)::fetchFromHome, executors, new LiveDelayMonitor(context.loop(), context.loop()),
+                new BackfillClient(context)::fetchFromHome,
+                executors,
+                new LiveDelayMonitor(context.loop(), context.loop()),
                 IndexMetrics.registerMeters(context.metrics()));
         manager = new ReplicaManager(services, storage.listShards(), listener -> new CheckedLink(context, listener));
         context.endpoint()

@@ -49,7 +49,8 @@ final class Peer {
         for (int i = 0; i < dialers.size(); i++) {
             Connection candidate = dialers.get((offset + i) % dialers.size()).acquireConnection();
             if (candidate != null) {
-                long cost = candidate.estimateBlockedBytes(frameBytes) + (candidate.isEstablished() ? 0 : Long.MAX_VALUE / 2);
+                long cost = candidate.estimateBlockedBytes(frameBytes)
+                        + (candidate.isEstablished() ? 0 : Long.MAX_VALUE / 2);
                 if (cost < bestCost) {
                     best = candidate;
                     bestCost = cost;
