@@ -77,3 +77,22 @@ a relay reports itself recovered only once its register has reached the floor, s
 losses and health shows it. The same review showed that two *empty* disks can be detected, and that three empty relays
 would have served watermark 0. A merge now gives no floor when two registers are empty. Two relays rolled back to old
 disks at the same time remain undetectable without home.
+
+## A restarted replica
+
+`RestartedReplicaTest` kills or wipes one of four index nodes in the whole-cluster simulation, restarts it, and reads every
+10 ms. It measures how long the point stays behind a tick that all other replicas hold. No read failed in 60 seeds, and
+the slowest took 65 ms. But a replica whose tasks were 40 times slower, like those of a cold process, counted again each time
+that it came within 200 ms of its sibling, and then held the point until it was behind again. A replica that has been
+behind is now awaited only after it has kept up for a second.
+
+| longest delay of the point, 30 seeds each | before | after |
+| --- | --- | --- |
+| The node dies | 180 to 250 ms | The same |
+| It restarts at normal speed | 20 ms | 20 ms |
+| It restarts slowly, until it first holds the point | 10 to 130 ms | 10 ms |
+| The next 4 s | 200 to 250 ms | 20 ms at most |
+
+One seed of the second row showed 210 ms in both versions. That was the end of the wait for the dead node, after an outage of
+half a second. Awaiting only replicas that hold the point would have been simpler, but a replica that is always one tick
+slower than its sibling would then never serve again.

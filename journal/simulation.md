@@ -68,19 +68,35 @@ One rule at a time was removed from the product, and seeds 1 to 100 were run.
 - A region was judged current by a record from before the lasting fault, while its relays still waited at a gap.
 - The I5 checker objected to the deletion of a replica that one catalog had dropped and a later one placed again.
 
-## The run of 100,000 seeds: 60 open failures
+## The first run of 100,000 seeds
 
-Seeds 1 to 100,008 on commit `8ae621d`: 60 failed. None reported a wrong answer or a falling watermark; each is a loss of
-availability or progress. **None has been diagnosed**, so each is a bug in the product or in a checker. Replay one on that
-commit with `bin/tidemark simulate --first-seed SEED --seeds 1 --trace`; a later protocol change reshuffles the seeds.
+Seeds 1 to 100,008 on commit `8ae621d`: 60 failed, none with a wrong answer or a falling watermark. All 60 are diagnosed.
+A protocol change reshuffles the seeds, so each fix was applied to the old commit and the seeds were replayed there.
+[simulation-routes.md](simulation-routes.md) has the 23 that concern routes, registers and the lasting-fault checker.
 
-| failure | seeds |
-| --- | --- |
-| A region does not serve an index after a power loss | 16044, 58999, 70064, 78468, 89149, 99007 |
-| A replica is deleted although the read point uses it | 9456, 10038, 15617, 50598, 78950, 97873 |
-| No convergence after the faults have ended | 5544, 9971, 17760, 37235, 38313, 42171, 53822, 66653, 70471, 90098, 92995, 95641, 96924 |
-| No progress during another lasting fault | 13223, 21004, 22941, 27171, 31572, 35955, 37186, 40507, 55206, 60724, 76205, 88725, 94002, 94484, 97107, 97266 |
-| No progress while one pair of nodes cannot communicate | 6347, 26481, 27798, 31603, 33601, 47567, 50054, 56363, 60839, 63228, 65102, 67231, 69363, 71509, 75078, 75600, 78288, 81960, 85812 |
+| seeds | symptom | cause | fix and test |
+| --- | --- | --- | --- |
+| 25: all 13 without convergence, such as 5544, and 12 without progress, such as 13223 | The read point stood still for good after a catch-up. | A replica was dropped or moved during the outage. The catalog at the old point still placed it, so it stayed open and reported a backfill, but only a placed replica is restored. The end of the catch-up waited for it as the second copy. | Only replicas that the candidate's catalog places are awaited. This change alone passes all 25. `CandidateSelectorTest` |
+| 9456, 10038, 15617, 78950, 97873 | "Deleted although the point reads it" | The checker. A node deleted a dropped replica within 0.3 s of a catalog that placed it there again. Another copy served throughout. | See `test-changes.md`. |
+| 50598 | The same | The checker. A node that was cut off deleted a superseded generation, which an abort then made the target again. Each shard had another copy. | The same |
+| 16044, 58999, 70064, 78468, 89149, 99007 | A region that was cut off served nothing after a power loss. | The checker. In the cluster's first seconds one relay had never voted, and a second lost its disk. | The same, and `ReadPointSimulationTest` |
 
-In seed 5544 a catch-up has finished on one copy of each shard and the read point has not moved, because the
-other copy is still backfilling with every fault ended. The rule that waits for two copies is the first place to look.
+**Two empty registers.** The third relay cannot tell a peer that never voted from one that held a later point and was
+wiped, so silence is the only safe answer. A disk id that the peers store would tell them apart when the relay had been
+seen before. It was rejected: an old copy of that disk would then pass for one that never voted, which turns a double fault
+that is detected today into a falling watermark. A new region tolerates a lost disk once it is green, like any other.
+
+Reading the traces showed two more bugs, which no seed had hit:
+
+- **Two nodes could each delete a shard because of the other's copy.** A node deleted a replica one second after its view
+  had no use for it, however old that view was, and reported the replica until then. After a move and a move back, both
+  nodes can hold such a view when the relays fail. A node now first withdraws the replica from its reports. It deletes the
+  files only after a view, confirmed by two relays a second later, still has no use for them. `RecoveryTest`
+- **A dead new holder stalled the whole region after a gap.** The old holder served the old point, so its shard counted,
+  but it never restored itself. It now does while no new holder is live. `RecoveryTest`
+
+The first guess for the 25, that the two-copy rule was too strict, was half right: the rule stays, and it counted the wrong
+replicas.
+
+After the fixes, 16,000 seeds were run with extra replica-count changes, outages, aborted rebuilds and power losses. Two
+failed, both by the broken pair of `simulation-routes.md`, on a build without that fix.

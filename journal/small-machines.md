@@ -28,3 +28,23 @@ We rejected slowing the event loop's clock as a whole, which would have needed n
 ## What remains
 
 Of the 1.2 cores, about 0.4 were Raft's: every probe of the commit position needs a barrier entry. Of the first 58 CPU seconds of the start, 27 were the main threads', which mostly load classes, and 13 the compiler's. A class-data archive should shorten that, but needs a training run after each build, and was not tried.
+
+## A cold cluster on five cores
+
+An audit of six nodes on five cores once saw 4.4 s of lag in its first seconds (`audit.md`). The same cluster was given 200
+writes/s and 120 searches/s for 15 s as soon as it was green. Other work shared the cores, at a load of 95 to 185 on 32, so
+the lags are far worse than on a dedicated machine and only their order means much. Three runs each, alternating:
+
+| nodes' compilers | CPU seconds of the start | of the load and traffic | of those, compiling | lag p50, ms | maximum |
+| --- | --- | --- | --- | --- | --- |
+| Default | 73, 82, 109 | 107, 106, 118 | 38, 40, 43 | 471, 391, 455 | 3,047, 1,368, 1,499 |
+| First tier only | 44, 38, 48 | 86, 85, 88 | 8, 9, 10 | 260, 264, 270 | 967, 791, 1,245 |
+| Optimizing compiler at nice 19 | 73, 112, 117 | 100, 123, 115 | 33, 37, 33 | 363, 684, 913 | 1,483, 6,193, 6,554 |
+
+A first run with the defaults, at a load of about 25, had a maximum of 934 ms, spread over all stages of the pipeline.
+
+The cores are saturated and over a third of the time goes to compiling; nothing pointed at a protocol. Lowering the
+compiler's priority made it worse, perhaps because other threads wait for locks that it holds. The first tier alone is the
+remedy for a short-lived cluster: `TIDEMARK_JAVA_OPTS=-XX:TieredStopAtLevel=1`. It stays the default only up to four cores,
+because local clusters on five or more are also used for benchmarks. Six JVMs on five cores can therefore still exceed 3 s
+while they are cold.

@@ -91,3 +91,15 @@ live relay had yet to receive its position. The relay that stayed down had hidde
 meanwhile. It now also does when a replica on an unaffected node fails, at most ten times in all. Such a failure needs an
 injected disk fault, or it fails the seed by itself, and with the lasting fault it can leave a shard without any replica.
 The region must still become current again, and then stay so for the whole period.
+
+## The simulation's two checkers of I5
+
+- **`DurabilityChecker`, a deleted replica.** It allowed the deletion of a dropped replica only if a node placed at the point or
+  later had held the shard. When a catalog places the replica on the deleting node again, the copy that serves is that of
+  the holder in between. No protocol can prevent that race, because home does not ask the node. The checker now demands a
+  catalog without the replica, between the point that the node knew when it withdrew the replica and the published one, and
+  an undeleted copy on a node that has been placed since that catalog. A replica that stays placed, and the last copy of a
+  shard, may still never be deleted. "Placed" now means in the region's active or target generation.
+- **`IsolatedPowerLoss`.** It already demanded nothing of a region with two damaged disks. It now also demands nothing when two
+  voters have not voted since their disks were created or damaged, which is the state in which `MaxRegister` must stay
+  silent. One such voter exempts nothing. The safety checkers and the final convergence apply to these runs as before.

@@ -8,17 +8,22 @@ import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Fetches catalogs from the region's relays, and keeps the most recently used ones. Thread-safe. */
 public final class CatalogCache {
     private static final int MAX_CATALOG_COUNT = 8;
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Every node fetches each catalog at once, so it asks the other relays only if the first fails or takes this long. */
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(50);
 
     private final RoleContext context;
 
@@ -45,23 +50,28 @@ public final class CatalogCache {
         if (cached != null) {
             return cached;
         }
-        List<String> relays =
-                context.getTopology().listVotingRelays(context.node().region());
+        List<String> relays = new ArrayList<>(
+                context.getTopology().listVotingRelays(context.node().region()));
+        Collections.rotate(relays, context.node().name().hashCode());
         AtomicInteger outstandingCallCount = new AtomicInteger(relays.size());
-        for (String relay : relays) {
-            context.endpoint()
-                    .call(new Address(relay, Role.RELAY), Lane.CONTROL, new CatalogRequest(seqNo), FETCH_TIMEOUT)
-                    .whenComplete((catalog, failure) -> {
-                        if (failure == null) {
-                            context.membership().observeCatalog(catalog);
-                            result.complete(catalog);
-                        } else if (outstandingCallCount.decrementAndGet() == 0) {
-                            catalogs.remove(seqNo, result);
-                            result.completeExceptionally(
-                                    ApiException.unavailable("no relay has the catalog at seq_no " + seqNo));
-                        }
-                    });
-        }
+        CompletableFuture<Void> hedge = new CompletableFuture<>();
+        Consumer<String> fetcher = relay -> context.endpoint()
+                .call(new Address(relay, Role.RELAY), Lane.CONTROL, new CatalogRequest(seqNo), FETCH_TIMEOUT)
+                .whenComplete((catalog, failure) -> {
+                    if (failure == null) {
+                        context.membership().observeCatalog(catalog);
+                        result.complete(catalog);
+                    } else if (outstandingCallCount.decrementAndGet() == 0) {
+                        catalogs.remove(seqNo, result);
+                        result.completeExceptionally(
+                                ApiException.unavailable("no relay has the catalog at seq_no " + seqNo));
+                    }
+                    hedge.complete(null);
+                });
+        hedge.thenRun(
+                () -> relays.stream().skip(1).filter(_ -> !result.isDone()).forEach(fetcher));
+        context.loop().schedule(HEDGE_DELAY, () -> hedge.complete(null));
+        fetcher.accept(relays.getFirst());
         return result;
     }
 }

@@ -43,11 +43,16 @@ final class ReadinessMonitor {
 
     List<String> listUnavailableNodes(Predicate<String> hasReportedReplicas) {
         return streamRegionNodes()
-                .filter(node -> !context.endpoint().isResponsive(node.name())
+                .filter(node -> (needsHeartbeats(node) && !context.endpoint().isResponsive(node.name()))
                         || (node.hasRole(Role.INDEX) && !hasReportedReplicas.test(node.name()))
                         || !streamRecoveringRoles(node).allMatch(recoveredRoles::contains))
                 .map(NodeSpec::name)
                 .toList();
+    }
+
+    /** An index node's reports show that it is up, and a region can have hundreds of them. */
+    private static boolean needsHeartbeats(NodeSpec node) {
+        return !node.hasRole(Role.INDEX) || RECOVERING_ROLES.stream().anyMatch(node::hasRole);
     }
 
     private Stream<NodeSpec> streamRegionNodes() {

@@ -13,6 +13,7 @@ import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,36 @@ class CatalogCacheTest {
     private static final Topology TOPOLOGY = new Topology(
             "home",
             List.of(new NodeSpec("node", "home", List.of(Role.RELAY, Role.INDEX), "127.0.0.1", 0, 0, 0, Map.of())));
+
+    @Test
+    void asksOneRelayUnlessItIsSilent() {
+        List<String> relays = List.of("a", "b", "c");
+        Topology topology = new Topology(
+                "home",
+                relays.stream()
+                        .map(name -> new NodeSpec(name, "home", List.of(Role.RELAY, Role.INDEX), "", 0, 0, 0, Map.of()))
+                        .toList());
+        Simulation simulation = new Simulation(1);
+        SimulatedNetwork network = new SimulatedNetwork(simulation, topology);
+        List<String> askedRelays = new ArrayList<>();
+        for (String name : relays) {
+            RoleContext relay = network.startRole(name, Role.RELAY, Settings.DEFAULTS);
+            relay.endpoint().onRequest(CatalogRequest.class, relay.loop(), (_, request) -> {
+                askedRelays.add(name);
+                return CompletableFuture.completedFuture(
+                        new Catalog(request.seqNo(), History.EMPTY, topology, List.of(), Settings.DEFAULTS));
+            });
+        }
+        CatalogCache cache = new CatalogCache(network.startRole("a", Role.INDEX, Settings.DEFAULTS));
+        cache.fetchCatalog(1);
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(askedRelays).hasSize(1);
+
+        network.setPartition((_, to) -> to.equals(askedRelays.getFirst()));
+        cache.fetchCatalog(2);
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(cache.fetchCatalog(2)).isCompleted();
+    }
 
     /** An index node gets a view only when the catalogs at the point and at the head are both cached. */
     @Test
