@@ -59,3 +59,9 @@ sort took the flush's postings from 9% to 3%. Merges are now the largest part, a
 They are half of the writes and are indexed whole. Patching the price, `_seq_no` and source over a disk segment would save
 about 50 µs per write. But `_seq_no` is the last key of the index sort, which makes ties break alike on every replica, and
 the search cache relies on immutable segments. Both would need another design, and searches are most of the cores.
+
+## Not built: memory segments for a backfill
+In a profile of a bulk load, `IndexWriter` spends 45% on inversion, 18% on flushes and 10% on merges, and the memory segment
+inverts about three times faster. But it needs 2.5 times the heap per document, and a backfill fills one buffer per thread,
+so its flushes would be of about 7,000 documents and add merges. The estimated net gain is a fifth. Live records would
+also have to delete from buffers that other threads are filling or flushing.
