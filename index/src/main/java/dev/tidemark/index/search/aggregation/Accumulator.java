@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -14,7 +15,7 @@ sealed interface Accumulator {
                 accumulators,
                 i -> aggregations.get(i) instanceof MetricAggregation
                         ? new Metric(new DoubleSummaryStatistics())
-                        : new Buckets(new HashMap<>()));
+                        : new Buckets());
         return accumulators;
     }
 
@@ -22,7 +23,12 @@ sealed interface Accumulator {
     record Metric(DoubleSummaryStatistics statistics) implements Accumulator {}
 
     /** The state of a bucket aggregation, by key: a {@code String} or a {@code Long}. */
-    record Buckets(Map<Object, Bucket> buckets) implements Accumulator {}
+    final class Buckets implements Accumulator {
+final Map<Object, Bucket> buckets = new HashMap<>();
+
+/** Counts of a top-level {@code terms} aggregation that are not yet in {@code buckets}. */
+@Nullable TermCounts termCounts;
+}
 
     /** One bucket, with the state of each sub-aggregation. */
     final class Bucket {

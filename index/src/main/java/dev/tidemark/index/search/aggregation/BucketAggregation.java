@@ -33,7 +33,7 @@ abstract sealed class BucketAggregation extends Aggregation
     }
 
     final Accumulator.Bucket getOrCreateBucket(Accumulator accumulator, Object key, BucketBudget budget) {
-        Map<Object, Accumulator.Bucket> buckets = ((Accumulator.Buckets) accumulator).buckets();
+        Map<Object, Accumulator.Bucket> buckets = ((Accumulator.Buckets) accumulator).buckets;
         Accumulator.Bucket bucket = buckets.get(key);
         if (bucket == null) {
             // Each sub-aggregation's state takes about as much memory as a bucket.
@@ -48,7 +48,7 @@ abstract sealed class BucketAggregation extends Aggregation
     PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive) {
         return new PartialAggregate(
                 null,
-                exportBuckets(((Accumulator.Buckets) accumulator).buckets().entrySet(), complete, exhaustive),
+                exportBuckets(((Accumulator.Buckets) accumulator).buckets.entrySet(), complete, exhaustive),
                 0,
                 0);
     }

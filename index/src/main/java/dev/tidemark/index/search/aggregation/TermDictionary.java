@@ -1,61 +1,83 @@
 package dev.tidemark.index.search.aggregation;
 
+import java.util.Objects;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.time.Duration;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves the ordinals of one keyword field in one segment. Decoding a term decompresses a block, so the terms of
- * small dictionaries are cached across searches. An instance is not thread-safe.
+ * Resolves the ordinals of one keyword field in one segment. Decoding a term decompresses a block, so the {@linkplain
+ * TermNumbering numbers} of the terms of small dictionaries are cached across searches. An instance is not thread-safe.
  */
 final class TermDictionary {
     private static final int MAX_CACHED_DICTIONARY_SIZE = 1 << 16;
-    private static final int MAX_CACHED_TERM_LENGTH = 64;
+    private static final long MAX_CACHED_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
-    /** A cached term takes up to about 128 bytes. */
-    private static final long MAX_CACHED_TERM_COUNT =
-            Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 16 / 128);
+    
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     /** Entries of merged segments are no longer read, so they are the first to be evicted. */
-    private static final Cache<CacheKey, @Nullable String[]> CACHE = Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHED_TERM_COUNT)
-            .weigher((CacheKey _, String[] terms) -> terms.length + 16)
+    private static final Cache<CacheKey, char[]> CACHE = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_BYTES)
+            .weigher((CacheKey _, char[] numbers) -> numbers.length * Character.BYTES + ENTRY_OVERHEAD_BYTES)
             .expireAfterAccess(Duration.ofMinutes(1))
             .executor(Runnable::run)
             .build();
 
-    private record CacheKey(IndexReader.CacheKey segment, String fieldName) {}
+    private record CacheKey(IndexReader.CacheKey segment, String fieldName, long numberingId) {}
 
-    private final SortedSetDocValues docValues;
+    private final LeafReader segment;
+    private final String fieldName;
+    final TermNumbering numbering;
+    
 
-    /** Filled on demand by racing threads, which is safe because strings are immutable and the writes are equal. */
-    private final @Nullable String[] cachedTerms;
+    /** One more than each ordinal's number, or 0. Racing threads fill it on demand, with equal values. */
+    private final char[] cachedNumbers;
 
-    TermDictionary(LeafReader segment, String fieldName, SortedSetDocValues docValues) {
-        this.docValues = docValues;
+    private @Nullable SortedSetDocValues docValues;
+
+    TermDictionary(LeafReader segment, String fieldName, TermNumbering numbering) throws IOException {
+        this.segment = segment;
+        this.fieldName = fieldName;
+        this.numbering = numbering;
         IndexReader.CacheHelper helper = segment.getCoreCacheHelper();
-        long termCount = docValues.getValueCount();
-        cachedTerms = helper == null || termCount > MAX_CACHED_DICTIONARY_SIZE
-                ? new String[0]
-                : CACHE.get(new CacheKey(helper.getKey(), fieldName), _ -> new String[(int) termCount]);
+        CacheKey key = helper == null ? null : new CacheKey(helper.getKey(), fieldName, numbering.id);
+        char[] numbers = key == null ? new char[0] : CACHE.getIfPresent(key);
+        if (numbers == null) {
+            long termCount = getDocValues().getValueCount();
+            numbers = new char[termCount > MAX_CACHED_DICTIONARY_SIZE ? 0 : (int) termCount];
+            CACHE.put(Objects.requireNonNull(key), numbers);
+        }
+        cachedNumbers = numbers;
+    }
+
+    /** Returns {@link TermNumbering#NO_NUMBER} unless {@link #getTerm} has cached the term, here or in another search. */
+    int findNumber(long ordinal) {
+        return ordinal >= 0 && ordinal < cachedNumbers.length ? cachedNumbers[(int) ordinal] - 1 : TermNumbering.NO_NUMBER;
     }
 
     String getTerm(long ordinal) throws IOException {
-        boolean cacheable = ordinal < cachedTerms.length;
-        String term = cacheable ? cachedTerms[(int) ordinal] : null;
-        if (term == null) {
-            term = docValues.lookupOrd(ordinal).utf8ToString();
-            if (cacheable && term.length() <= MAX_CACHED_TERM_LENGTH) {
-                // With one instance for all segments, a bucket is found without comparing characters.
-                term = term.intern();
-                cachedTerms[(int) ordinal] = term;
-            }
+        int number = findNumber(ordinal);
+        if (number != TermNumbering.NO_NUMBER) {
+            return numbering.getTerm(number);
+        }
+        String term = getDocValues().lookupOrd(ordinal).utf8ToString();
+        if (ordinal < cachedNumbers.length) {
+            cachedNumbers[(int) ordinal] = (char) (numbering.assignNumber(term) + 1);
         }
         return term;
+    }
+
+    private SortedSetDocValues getDocValues() throws IOException {
+        if (docValues == null) {
+            docValues = DocValues.getSortedSet(segment, fieldName);
+        }
+        return docValues;
     }
 }
