@@ -11,6 +11,7 @@ import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.gateway.GatewaySettings;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Optional;
@@ -28,7 +29,7 @@ public final class RegionReadExecutor implements RegionReader {
 
     private final RoleContext context;
     private final long staleAfterMs;
-    private final ExchangeClient exchangeClient;
+    private final ExchangeBatcher exchanges;
     private final CatalogCache catalogs;
     private final ReplicaRouter router;
     private final SlowCallMonitor monitor;
@@ -37,7 +38,11 @@ public final class RegionReadExecutor implements RegionReader {
     private RegionReadExecutor(RoleContext context, HomeClient home) {
         this.context = context;
         staleAfterMs = context.settings().get(CoreSettings.STALE_AFTER).toMillis();
-        exchangeClient = new ExchangeClient(context);
+        ExchangeClient exchangeClient = new ExchangeClient(context);
+        exchanges = new ExchangeBatcher(
+                context.loop(),
+                context.settings().get(GatewaySettings.READ_BATCH_INTERVAL),
+                () -> exchangeClient.exchange(Tick.ZERO));
         catalogs = new CatalogCache(context);
         router = new ReplicaRouter(context);
         monitor = new SlowCallMonitor(context);
@@ -92,8 +97,8 @@ public final class RegionReadExecutor implements RegionReader {
             if (result.isDone()) {
                 return;
             }
-            exchangeClient
-                    .exchange(Tick.ZERO)
+            exchanges
+                    .requestPoint()
                     .thenCompose(
                             observed -> catalogs.fetchCatalog(observed.tick().catalogSeqNo())
                                     .thenAccept(catalog -> runOperation(observed, catalog)))

@@ -15,16 +15,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Assigns shards to index nodes: to current replicas on responsive nodes first, to as few nodes as possible, and among
- * those to the node with the fewest calls in flight. Thread-safe.
+ * Assigns shards to index nodes: to current replicas on responsive nodes first, and among those by {@link NodeLoad}, with a preference for few nodes. Thread-safe.
  */
 final class ReplicaRouter {
-    private static final long UNRESPONSIVE_COST = 1L << 42;
-    private static final long BEHIND_COST = 1L << 41;
-    private static final long ADDITIONAL_NODE_COST = 1L << 40;
+    private static final double UNRESPONSIVE_COST = 0x1p42;
+    private static final double BEHIND_COST = 0x1p41;
+
+    /** A further call costs CPU, so it is made only to avoid a node that is about four times as slow. */
+    private static final double ADDITIONAL_NODE_FACTOR = 16;
 
     private final RoleContext context;
-    private final Map<String, AtomicInteger> callsInFlight = new ConcurrentHashMap<>();
+    private final Map<String, NodeLoad> loads = new ConcurrentHashMap<>();
     private final AtomicInteger rotation = new AtomicInteger();
     private volatile Map<ShardId, List<String>> currentReplicas = Map.of();
 
@@ -45,28 +46,31 @@ final class ReplicaRouter {
         currentReplicas = replicas;
     }
 
-    AtomicInteger getCallsInFlight(String node) {
-        return callsInFlight.computeIfAbsent(node, _ -> new AtomicInteger());
+    NodeLoad getLoad(String node) {
+        return loads.computeIfAbsent(node, _ -> new NodeLoad());
     }
 
     /** Returns the shards by node, or an empty map if a shard has no replica outside {@code excludedNodes}. */
     Map<String, List<ShardId>> assignShards(Catalog catalog, List<ShardId> shards, Set<String> excludedNodes) {
         Map<String, List<ShardId>> assignment = new LinkedHashMap<>();
         int offset = rotation.incrementAndGet();
+        long nowNanos = context.loop().getNanoTime();
         for (ShardId shard : shards) {
             List<String> current = currentReplicas.getOrDefault(shard, List.of());
             List<String> nodes = new ArrayList<>(current);
-            listPlacedNodes(catalog, shard).stream()
-                    .filter(node -> !current.contains(node))
-                    .forEach(nodes::add);
+            for (String node : listPlacedNodes(catalog, shard)) {
+                if (!current.contains(node)) {
+                    nodes.add(node);
+                }
+            }
             String bestNode = null;
-            long bestCost = Long.MAX_VALUE;
+            double bestCost = Double.MAX_VALUE;
             for (int i = 0; i < nodes.size(); i++) {
                 String node = nodes.get(Math.floorMod(offset + i, nodes.size()));
-                long cost = getCallsInFlight(node).get()
+                double cost = getLoad(node).computeCost(nowNanos)
+                                * (assignment.containsKey(node) ? 1 : ADDITIONAL_NODE_FACTOR)
                         + (context.endpoint().isResponsive(node) ? 0 : UNRESPONSIVE_COST)
-                        + (current.contains(node) ? 0 : BEHIND_COST)
-                        + (assignment.containsKey(node) ? 0 : ADDITIONAL_NODE_COST);
+                        + (current.contains(node) ? 0 : BEHIND_COST);
                 if (cost < bestCost && !excludedNodes.contains(node)) {
                     bestNode = node;
                     bestCost = cost;

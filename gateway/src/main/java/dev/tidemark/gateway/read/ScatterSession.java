@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -87,13 +86,19 @@ record ScatterSession(
     }
 
     private <R> CompletableFuture<R> startCall(String node, Request<R> request, Runnable hedge) {
-        AtomicInteger callsInFlight = router.getCallsInFlight(node);
-        callsInFlight.incrementAndGet();
+        NodeLoad load = router.getLoad(node);
+        load.startCall();
+        long startNanos = context.loop().getNanoTime();
         CompletableFuture<R> response = context.endpoint()
                 .call(new Address(node, Role.INDEX), Lane.REQUEST, request, CALL_TIMEOUT)
                 .copy();
         monitor.watchCall(node, response, hedge);
-        return response.whenComplete((_, _) -> callsInFlight.decrementAndGet());
+        return response.whenComplete((_, failure) -> load.finishCall(
+                startNanos,
+                context.loop().getNanoTime(),
+                failure != null
+                        && Futures.unwrapFailure(failure) instanceof ApiException error
+                        && error.getStatus() == OVERLOADED_STATUS));
     }
 
     /** Returns the {@link ApiException} that every replica would give, or else a failure of this node only. */

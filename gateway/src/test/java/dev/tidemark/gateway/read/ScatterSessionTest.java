@@ -19,11 +19,15 @@ import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,11 +39,52 @@ class ScatterSessionTest {
                     .map(name -> new NodeSpec(name, "eu", List.of(Role.values()), "127.0.0.1", 1, 2, 3, Map.of()))
                     .toList());
 
+    private static final Generation GENERATION = new Generation(
+            1, 1, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of("eu", List.of(INDEX_NODES)));
+    private static final IndexMetadata INDEX =
+            new IndexMetadata(1, "items", List.of(GENERATION), Map.of("eu", 1), null);
+    private static final Catalog CATALOG = new Catalog(1, History.EMPTY, TOPOLOGY, List.of(INDEX), Settings.DEFAULTS);
+
     record ShardRequest() implements Request<Acknowledgement> {
         @Override
         public Class<Acknowledgement> getResponseType() {
             return Acknowledgement.class;
         }
+    }
+
+    @Test
+    void avoidsASlowReplicaUntilItIsFastAgain() {
+        Simulation simulation = new Simulation(1);
+        SimulatedNetwork network = new SimulatedNetwork(simulation, TOPOLOGY);
+        Map<String, Integer> delayMillis = new HashMap<>(Map.of("a", 1, "b", 30));
+        List<String> calledNodes = new ArrayList<>();
+        for (String node : INDEX_NODES) {
+            RoleContext index = network.startRole(node, Role.INDEX, Settings.DEFAULTS);
+            index.endpoint().onRequest(ShardRequest.class, index.loop(), (_, _) -> {
+                calledNodes.add(node);
+                CompletableFuture<Acknowledgement> response = new CompletableFuture<>();
+                index.loop()
+                        .schedule(
+                                Duration.ofMillis(delayMillis.getOrDefault(node, 1)),
+                                () -> response.complete(new Acknowledgement()));
+                return response;
+            });
+        }
+        RoleContext context = network.startRole("gateway", Role.GATEWAY, Settings.DEFAULTS);
+        ScatterSession session = new ScatterSession(
+                context, new ReplicaRouter(context), new SlowCallMonitor(context), 5, CATALOG, () -> {});
+        context.loop()
+                .schedulePeriodically(
+                        Duration.ofMillis(1),
+                        () -> session.scatter(INDEX.listShards(GENERATION), _ -> new ShardRequest()));
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(Collections.frequency(calledNodes, "b")).isBetween(1, calledNodes.size() / 100);
+
+        delayMillis.remove("b");
+        simulation.runFor(Duration.ofSeconds(3));
+        calledNodes.clear();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(Collections.frequency(calledNodes, "b")).isGreaterThan(calledNodes.size() / 3);
     }
 
     @ParameterizedTest
@@ -63,13 +108,9 @@ class ScatterSessionTest {
         network.getProcess(pausedNode).pause();
         simulation.runFor(Duration.ofMillis(pausedMillis));
 
-        Generation generation = new Generation(
-                1, 1, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of("eu", List.of(INDEX_NODES)));
-        IndexMetadata index = new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null);
-        Catalog catalog = new Catalog(1, History.EMPTY, TOPOLOGY, List.of(index), Settings.DEFAULTS);
         AtomicBoolean retried = new AtomicBoolean();
-        new ScatterSession(context, new ReplicaRouter(context), monitor, 5, catalog, () -> retried.set(true))
-                .scatter(index.listShards(generation), _ -> new ShardRequest())
+        new ScatterSession(context, new ReplicaRouter(context), monitor, 5, CATALOG, () -> retried.set(true))
+                .scatter(INDEX.listShards(GENERATION), _ -> new ShardRequest())
                 .whenComplete((_, failure) -> retried.compareAndSet(
                         false, failure != null && failure.getCause() instanceof ReplicaUnavailableException));
         simulation.runFor(Duration.ofMillis(100));

@@ -33,6 +33,7 @@ final class ClusterLauncher {
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+PerfDisableSharedMem",
+            "-Dio.netty.leakDetection.level=disabled",
             "-XX:ActiveProcessorCount=" + Math.max(2, CORE_COUNT / 4));
 
     private ClusterLauncher() {}

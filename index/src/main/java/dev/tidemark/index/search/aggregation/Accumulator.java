@@ -1,11 +1,11 @@
 package dev.tidemark.index.search.aggregation;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The mutable state of one aggregation within one parent bucket. Not thread-safe. */
 sealed interface Accumulator {
@@ -24,11 +24,12 @@ sealed interface Accumulator {
 
     /** The state of a bucket aggregation, by key: a {@code String} or a {@code Long}. */
     final class Buckets implements Accumulator {
-final Map<Object, Bucket> buckets = new HashMap<>();
+        final Map<Object, Bucket> buckets = new HashMap<>();
 
-/** Counts of a top-level {@code terms} aggregation that are not yet in {@code buckets}. */
-@Nullable TermCounts termCounts;
-}
+        /** Counts of a top-level {@code terms} aggregation that are not yet in {@code buckets}. */
+        @Nullable
+        TermCounts termCounts;
+    }
 
     /** One bucket, with the state of each sub-aggregation. */
     final class Bucket {

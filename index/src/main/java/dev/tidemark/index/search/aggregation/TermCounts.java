@@ -1,16 +1,14 @@
 package dev.tidemark.index.search.aggregation;
 
-import org.apache.lucene.util.ArrayUtil;
-import java.util.function.Function;
-import java.util.Arrays;
 import java.util.Map;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.LongHeap;
 
 /** The document counts of one search by term number, for buckets without sub-aggregations. Not thread-safe. */
 final class TermCounts {
     final TermNumbering numbering;
     private final BucketBudget budget;
-private long[] counts;
+    private long[] counts;
 
     /** The first {@code usedCount} elements are the numbers with a count. */
     private int[] usedNumbers = new int[256];
@@ -18,13 +16,13 @@ private long[] counts;
     private int usedCount;
 
     TermCounts(TermNumbering numbering, BucketBudget budget) {
-this.budget = budget;
+        this.budget = budget;
         this.numbering = numbering;
         counts = new long[numbering.getTermCount()];
     }
 
     /** Adds one document to each of the first {@code count} {@code numbers}.  */
-void addDocuments(int[] numbers, int count) {
+    void addDocuments(int[] numbers, int count) {
         usedNumbers = ArrayUtil.grow(usedNumbers, usedCount + count);
         for (int i = 0; i < count; i++) {
             int number = numbers[i];
@@ -32,8 +30,8 @@ void addDocuments(int[] numbers, int count) {
                 counts = ArrayUtil.grow(counts, number + 1);
             }
             usedNumbers[usedCount] = number;
-            usedCount += (int) ((counts[number]++ - 1) >>> (Long.SIZE - 1)); }
-
+            usedCount += (int) ((counts[number]++ - 1) >>> (Long.SIZE - 1));
+        }
     }
 
     /**
@@ -58,21 +56,21 @@ void addDocuments(int[] numbers, int count) {
             }
             minCount = highest.top();
         }
-        
+
         long omittedCount = 0;
-int termCount = 0;
+        int termCount = 0;
         for (int i = 0; i < usedCount; i++) {
             long count = counts[usedNumbers[i]];
             termCount += Long.signum(count);
-if (count >= minCount) {
-Accumulator.Bucket bucket = new Accumulator.Bucket(new Accumulator[0]);
-bucket.docCount = count;
-buckets.put(numbering.getTerm(usedNumbers[i]), bucket);
+            if (count >= minCount) {
+                Accumulator.Bucket bucket = new Accumulator.Bucket(new Accumulator[0]);
+                bucket.docCount = count;
+                buckets.put(numbering.getTerm(usedNumbers[i]), bucket);
             } else {
                 omittedCount += count;
             }
         }
         budget.addBuckets(termCount);
-return omittedCount;
+        return omittedCount;
     }
 }

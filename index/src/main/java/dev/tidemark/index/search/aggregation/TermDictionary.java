@@ -1,10 +1,10 @@
 package dev.tidemark.index.search.aggregation;
 
-import java.util.Objects;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
@@ -19,7 +19,6 @@ final class TermDictionary {
     private static final int MAX_CACHED_DICTIONARY_SIZE = 1 << 16;
     private static final long MAX_CACHED_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
-    
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     /** Entries of merged segments are no longer read, so they are the first to be evicted. */
@@ -35,7 +34,6 @@ final class TermDictionary {
     private final LeafReader segment;
     private final String fieldName;
     final TermNumbering numbering;
-    
 
     /** One more than each ordinal's number, or 0. Racing threads fill it on demand, with equal values. */
     private final char[] cachedNumbers;
@@ -59,7 +57,9 @@ final class TermDictionary {
 
     /** Returns {@link TermNumbering#NO_NUMBER} unless {@link #getTerm} has cached the term, here or in another search. */
     int findNumber(long ordinal) {
-        return ordinal >= 0 && ordinal < cachedNumbers.length ? cachedNumbers[(int) ordinal] - 1 : TermNumbering.NO_NUMBER;
+        return ordinal >= 0 && ordinal < cachedNumbers.length
+                ? cachedNumbers[(int) ordinal] - 1
+                : TermNumbering.NO_NUMBER;
     }
 
     String getTerm(long ordinal) throws IOException {

@@ -47,7 +47,7 @@ final class TermsAggregation extends BucketAggregation {
     private final int minDocCount;
     private final BucketOrder order;
     private final Predicate<Object> keyFilter;
-private final boolean filtersKeys;
+    private final boolean filtersKeys;
 
     TermsAggregation(
             String name,
@@ -63,7 +63,7 @@ private final boolean filtersKeys;
         minDocCount = parameters.getInt("min_doc_count", 1, 1, Integer.MAX_VALUE);
         order = BucketOrder.parseOrder(parameters, children, true);
         filtersKeys = parameters.findNode("include") != null || parameters.findNode("exclude") != null;
-keyFilter = parseKeyFilter(parameters, "include", true)
+        keyFilter = parseKeyFilter(parameters, "include", true)
                 .and(parseKeyFilter(parameters, "exclude", false).negate());
     }
 
@@ -133,11 +133,13 @@ keyFilter = parseKeyFilter(parameters, "include", true)
                 }
             };
         }
-TermNumbering numbering = TermNumbering.ofField(fieldName);
-TermDictionary dictionary = new TermDictionary(segment.getReader(), fieldName, numbering);
-HeapColumn column = segment.findColumn(fieldName);
-if (column != null) { return new ColumnCollector(column, dictionary, collector, budget); }
-SortedSetDocValues ordinals = DocValues.getSortedSet(segment.getReader(), fieldName);
+        TermNumbering numbering = TermNumbering.ofField(fieldName);
+        TermDictionary dictionary = new TermDictionary(segment.getReader(), fieldName, numbering);
+        HeapColumn column = segment.findColumn(fieldName);
+        if (column != null) {
+            return new ColumnCollector(column, dictionary, collector, budget);
+        }
+        SortedSetDocValues ordinals = DocValues.getSortedSet(segment.getReader(), fieldName);
         return (docId, accumulator) -> {
             if (ordinals.advanceExact(docId)) {
                 for (int remaining = ordinals.docValueCount(); remaining > 0; remaining--) {
@@ -181,16 +183,26 @@ SortedSetDocValues ordinals = DocValues.getSortedSet(segment.getReader(), fieldN
                 ordinals[i] = (int) column.readValue(docIds[i], -1);
             }
             Accumulator.Buckets buckets = (Accumulator.Buckets) accumulator;
-if (buckets.termCounts == null && children.list().isEmpty()) { buckets.termCounts = new TermCounts(dictionary.numbering, budget); }
-TermCounts counts = buckets.termCounts;
-boolean countable = counts != null && counts.numbering.id == dictionary.numbering.id;
-int[] numbers = new int[count];
-for (int i = 0; i < count; i++) { numbers[i] = countable ? dictionary.findNumber(ordinals[i]) : TermNumbering.NO_NUMBER; }
-int numberCount = 0;
-for (int i = 0; i < count; i++) {
-if (numbers[i] == TermNumbering.NO_NUMBER) { collectOrdinal(docIds[i], ordinals[i], accumulator); } else { numbers[numberCount++] = numbers[i]; }
-}
-if (counts != null) { counts.addDocuments(numbers, numberCount); }
+            if (buckets.termCounts == null && children.list().isEmpty()) {
+                buckets.termCounts = new TermCounts(dictionary.numbering, budget);
+            }
+            TermCounts counts = buckets.termCounts;
+            boolean countable = counts != null && counts.numbering.id == dictionary.numbering.id;
+            int[] numbers = new int[count];
+            for (int i = 0; i < count; i++) {
+                numbers[i] = countable ? dictionary.findNumber(ordinals[i]) : TermNumbering.NO_NUMBER;
+            }
+            int numberCount = 0;
+            for (int i = 0; i < count; i++) {
+                if (numbers[i] == TermNumbering.NO_NUMBER) {
+                    collectOrdinal(docIds[i], ordinals[i], accumulator);
+                } else {
+                    numbers[numberCount++] = numbers[i];
+                }
+            }
+            if (counts != null) {
+                counts.addDocuments(numbers, numberCount);
+            }
         }
 
         private void collectOrdinal(int docId, long ordinal, Accumulator accumulator) throws IOException {
@@ -203,15 +215,21 @@ if (counts != null) { counts.addDocuments(numbers, numberCount); }
 
     @Override
     PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive) {
-String firstCriterion = order.criteria().getFirst();
-boolean byCount = order.criteria().subList(1, order.criteria().size()).stream().allMatch(BucketOrder.KEY_ASCENDING::equals) && firstCriterion.equals(BucketOrder.COUNT_DESCENDING);
-Accumulator.Buckets collected = (Accumulator.Buckets) accumulator;
-// One bucket beyond the exported ones gives the bound on the omitted counts.
-long neededCount = byCount && !filtersKeys && minDocCount == 1 && (complete || !exhaustive) ? (complete ? size : nodeSize) + 1 : Long.MAX_VALUE;
-long unlistedCount = collected.termCounts == null ? 0 : collected.termCounts.moveToBuckets(collected.buckets, neededCount);
-List<Map.Entry<Object, Accumulator.Bucket>> buckets = new ArrayList<>(collected.buckets.entrySet());
-buckets.removeIf(bucket -> !keyFilter.test(bucket.getKey()) || (complete && bucket.getValue().docCount < minDocCount));
-Comparator<Map.Entry<Object, Accumulator.Bucket>> byKey = Map.Entry.comparingByKey(BucketOrder::compareKeys);
+        String firstCriterion = order.criteria().getFirst();
+        boolean byCount = order.criteria().subList(1, order.criteria().size()).stream()
+                        .allMatch(BucketOrder.KEY_ASCENDING::equals)
+                && firstCriterion.equals(BucketOrder.COUNT_DESCENDING);
+        Accumulator.Buckets collected = (Accumulator.Buckets) accumulator;
+        // One bucket beyond the exported ones gives the bound on the omitted counts.
+        long neededCount = byCount && !filtersKeys && minDocCount == 1 && (complete || !exhaustive)
+                ? (complete ? size : nodeSize) + 1
+                : Long.MAX_VALUE;
+        long unlistedCount =
+                collected.termCounts == null ? 0 : collected.termCounts.moveToBuckets(collected.buckets, neededCount);
+        List<Map.Entry<Object, Accumulator.Bucket>> buckets = new ArrayList<>(collected.buckets.entrySet());
+        buckets.removeIf(
+                bucket -> !keyFilter.test(bucket.getKey()) || (complete && bucket.getValue().docCount < minDocCount));
+        Comparator<Map.Entry<Object, Accumulator.Bucket>> byKey = Map.Entry.comparingByKey(BucketOrder::compareKeys);
         long keptCount = buckets.size();
         // Buckets under min_doc_count are not part of sum_other_doc_count, and only their merged counts identify them.
         if (byCount && (complete || (!exhaustive && minDocCount == 1))) {

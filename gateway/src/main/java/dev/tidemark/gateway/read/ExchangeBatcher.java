@@ -1,0 +1,105 @@
+package dev.tidemark.gateway.read;
+
+import dev.tidemark.channel.readpoint.ObservedPoint;
+import dev.tidemark.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets reads share an exchange, whose three calls cost more than a typical search. A read waits until {@code interval}
+ * has passed since the previous exchange began, or until its batch is full. Waiting only makes the exchange begin later,
+ * so I4 holds. See journal/search-speed.md. Thread-safe.
+ */
+final class ExchangeBatcher {
+    private static final int MAX_BATCH_SIZE = 32;
+
+    /** Clients that each wait for their response fill every batch to the same size; waiting longer only slows them. */
+    private static final int EQUAL_BATCH_COUNT = 3;
+
+    /** For how many intervals such a size counts as full. */
+    private static final int LEARNED_SIZE_INTERVALS = 50;
+
+    private final EventLoop loop;
+    private final long intervalNanos;
+    private final Supplier<CompletableFuture<ObservedPoint>> exchange;
+
+    // All guarded by this.
+    private @Nullable CompletableFuture<ObservedPoint> batch;
+    private long batchNumber;
+    private int batchSize;
+    private long lastStartNanos;
+    private int lastExpiredSize;
+    private int equalBatchCount;
+    private long learnedUntilNanos;
+
+    ExchangeBatcher(EventLoop loop, Duration interval, Supplier<CompletableFuture<ObservedPoint>> exchange) {
+        this.loop = loop;
+        this.intervalNanos = interval.toNanos();
+        this.exchange = exchange;
+        learnedUntilNanos = loop.getNanoTime();
+        lastStartNanos = learnedUntilNanos - intervalNanos;
+    }
+
+    /** Returns the result of an exchange that begins after this call. */
+    CompletableFuture<ObservedPoint> requestPoint() {
+        CompletableFuture<ObservedPoint> result;
+        synchronized (this) {
+            long nowNanos = loop.getNanoTime();
+            result = batch == null ? new CompletableFuture<>() : batch;
+            batch = result;
+            batchSize++;
+            long remainingNanos = lastStartNanos + intervalNanos - nowNanos;
+            if (remainingNanos > 0 && batchSize < (isSizeLearned(nowNanos) ? lastExpiredSize : MAX_BATCH_SIZE)) {
+                if (batchSize == 1) {
+                    long number = batchNumber;
+                    loop.schedule(Duration.ofNanos(remainingNanos), () -> expireBatch(number, result));
+                }
+                return result;
+            }
+            closeBatch(nowNanos);
+        }
+        startExchange(result);
+        return result;
+    }
+
+    private void expireBatch(long number, CompletableFuture<ObservedPoint> expired) {
+        synchronized (this) {
+            if (number != batchNumber) {
+                return;
+            }
+            long nowNanos = loop.getNanoTime();
+            if (!isSizeLearned(nowNanos)) {
+                equalBatchCount = batchSize == lastExpiredSize ? Math.min(equalBatchCount + 1, EQUAL_BATCH_COUNT) : 1;
+                lastExpiredSize = batchSize;
+                if (equalBatchCount == EQUAL_BATCH_COUNT) {
+                    learnedUntilNanos = nowNanos + LEARNED_SIZE_INTERVALS * intervalNanos;
+                }
+            }
+            closeBatch(nowNanos);
+        }
+        startExchange(expired);
+    }
+
+    private boolean isSizeLearned(long nowNanos) {
+        return nowNanos - learnedUntilNanos < 0;
+    }
+
+    private void closeBatch(long nowNanos) {
+        batch = null;
+        batchNumber++;
+        batchSize = 0;
+        lastStartNanos = nowNanos;
+    }
+
+    private void startExchange(CompletableFuture<ObservedPoint> result) {
+        exchange.get().whenComplete((point, failure) -> {
+            if (failure == null) {
+                result.complete(point);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
+    }
+}
