@@ -89,6 +89,17 @@ final class LocalCommand {
         directory.attachCluster().limitLink(region, otherRegion, Units.parseBitsPerSecond(bandwidth));
     }
 
+    @Command(name = "lose", description = "Makes every link of REGION lose packets, or only its link to OTHER.")
+    void setLinkLoss(
+            @Mixin DirectoryOption directory,
+            @Parameters(index = "0", paramLabel = "REGION") String region,
+            @Parameters(index = "1", paramLabel = "OTHER", defaultValue = WanCommand.ANY_REGION) String otherRegion,
+            @Option(names = "--ratio", defaultValue = "0", paramLabel = "RATIO", description = "Lost at random, such as 0.001.") String ratio,
+            @Option(names = "--queue", defaultValue = "0s", paramLabel = "TIME", description = "Loses what would queue for longer, such as 50ms.") String queue) {
+        long queueMicros = Units.parseDuration(queue).toNanos() / 1_000;
+        directory.attachCluster().setLinkLoss(region, otherRegion, new WanCommand.Loss(Units.parseRatio(ratio), queueMicros));
+    }
+
     @Command(name = "kill", description = "Ends a node with SIGKILL.")
     void killNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NODE") String node) {
         directory.attachCluster().killNode(node);

@@ -136,6 +136,11 @@ public final class LocalCluster implements AutoCloseable {
         sendCommand(new WanCommand(Action.LIMIT, region, otherRegion, false, bitsPerSecond));
     }
 
+    /** Sets the losses of both directions. {@code otherRegion} may be {@link WanCommand#ANY_REGION}. */
+    public void setLinkLoss(String region, String otherRegion, WanCommand.Loss loss) {
+        sendCommand(new WanCommand(Action.LOSE, region, otherRegion, false, 0, loss));
+    }
+
     /** Sends SIGKILL, and returns once the process has ended. */
     public void killNode(String node) {
         killProcesses(List.of(getProcess(node)));

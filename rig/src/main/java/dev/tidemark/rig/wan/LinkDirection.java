@@ -1,5 +1,6 @@
 package dev.tidemark.rig.wan;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -17,12 +18,15 @@ final class LinkDirection {
     /** Stands for no cap, and bounds the bytes in flight. */
     private static final long MAX_BITS_PER_SECOND = 4_000_000_000L;
 
-    private final EventLoop loop;
+    private static final double PACKET_BYTES = 1448;
+private static final int MAX_RETRANSMISSION_COUNT = 8;
+
+private final EventLoop loop;
     private final long delayNanos;
     private final Set<Pipe> stalledPipes = new LinkedHashSet<>();
     private double nanosPerByte;
     private long queueEndNanos = System.nanoTime();
-    private boolean cut;
+    private WanCommand.Loss loss = WanCommand.Loss.NONE; private boolean cut;
 
     LinkDirection(EventLoop loop, WanSpec.Link link) {
         this.loop = loop;
@@ -48,6 +52,18 @@ final class LinkDirection {
         return queueEndNanos;
     }
 
+    /** Returns how long TCP takes to repair the losses among {@code byteCount} bytes that wait for {@code queueNanos}. */
+    long sampleRepairNanos(int byteCount, long queueNanos) {
+        boolean overflows = loss.queueMicros() > 0 && queueNanos > loss.queueMicros() * 1_000;
+        double lossProbability = overflows ? 1 : 1 - Math.pow(1 - loss.packetRatio(), Math.ceil(byteCount / PACKET_BYTES));
+        int retransmissionCount = 0;
+        while (retransmissionCount < MAX_RETRANSMISSION_COUNT && ThreadLocalRandom.current().nextDouble() < lossProbability) {
+            retransmissionCount++;
+            lossProbability = loss.packetRatio();
+        }
+        return retransmissionCount * 2 * delayNanos;
+    }
+
     /** Resumes {@code pipe} when the cut heals. */
     void addStalledPipe(Pipe pipe) {
         stalledPipes.add(pipe);
@@ -62,7 +78,7 @@ final class LinkDirection {
             case RELOAD -> {}
             case CUT -> cut = true;
             case LIMIT -> setCap(command.bitsPerSecond());
-            case HEAL -> {
+            case LOSE -> loss = command.loss(); case HEAL -> {
                 cut = false;
                 List<Pipe> pipes = List.copyOf(stalledPipes);
                 stalledPipes.clear();

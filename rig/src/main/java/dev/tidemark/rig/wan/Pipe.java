@@ -64,7 +64,9 @@ final class Pipe extends ChannelInboundHandlerAdapter {
         long nowNanos = System.nanoTime();
         lastDepartureNanos = direction.isCut() ? nowNanos : direction.reserveCapacity(bytes.readableBytes(), nowNanos);
         queuedBytes += bytes.readableBytes();
-        chunks.add(new Chunk(bytes, lastDepartureNanos + direction.getDelayNanos()));
+        // Chunks arrive in order, so a loss also holds back those behind it.
+long repairNanos = direction.sampleRepairNanos(bytes.readableBytes(), lastDepartureNanos - nowNanos);
+chunks.add(new Chunk(bytes, lastDepartureNanos + direction.getDelayNanos() + repairNanos));
         advance();
     }
 

@@ -11,8 +11,9 @@ import java.net.Socket;
  * Changes the traffic from {@code sourceRegion} to {@code targetRegion}, and the reverse traffic unless {@code oneWay}.
  *
  * @param bitsPerSecond the new cap, for {@link Action#LIMIT}
+ * @param loss the new losses, for {@link Action#LOSE}
  */
-public record WanCommand(Action action, String sourceRegion, String targetRegion, boolean oneWay, long bitsPerSecond) {
+public record WanCommand(Action action, String sourceRegion, String targetRegion, boolean oneWay, long bitsPerSecond, Loss loss) {
     /** Matches every region. */
     public static final String ANY_REGION = "*";
 
@@ -22,9 +23,22 @@ public record WanCommand(Action action, String sourceRegion, String targetRegion
     public enum Action {
         CUT,
         HEAL,
-        LIMIT,
-        /** Adds the links and routes that the configuration has gained. */
+        LIMIT, LOSE, /** Adds the links and routes that the configuration has gained. */
         RELOAD
+    }
+
+    /**
+     * The packets that a link loses.
+     *
+     * @param packetRatio the share that is lost at random
+     * @param queueMicros one that would wait in the queue for longer is lost; 0 for no such limit
+     */
+    public record Loss(double packetRatio, long queueMicros) {
+        static final Loss NONE = new Loss(0, 0);
+    }
+
+    public WanCommand(Action action, String sourceRegion, String targetRegion, boolean oneWay, long bitsPerSecond) {
+        this(action, sourceRegion, targetRegion, oneWay, bitsPerSecond, Loss.NONE);
     }
 
     /** Sends the command to a running emulator, and returns once it is in effect. */

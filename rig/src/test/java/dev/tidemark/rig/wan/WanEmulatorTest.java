@@ -1,5 +1,7 @@
 package dev.tidemark.rig.wan;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -87,8 +89,18 @@ class WanEmulatorTest {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(ROUND_TRIP);
     }
 
-    @Test
-    void sharesTheCapAmongConnectionsAndKeepsHeartbeatsFlowing() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"0.05, 0", "0, 20000"})
+    void addsARoundTripForALoss(double packetRatio, long queueMicros) throws IOException {
+        upload(Lane.REQUEST, 1).join();
+        new WanCommand(Action.LIMIT, "west", "east", false, 40_000_000).sendTo(controlPort);
+        new WanCommand(Action.LOSE, "east", "west", true, 0, new WanCommand.Loss(packetRatio, queueMicros)).sendTo(controlPort);
+        long startNanos = System.nanoTime();
+        upload(Lane.REQUEST, 600_000).join();
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(ROUND_TRIP.multipliedBy(2));
+    }
+
+    @Test void sharesTheCapAmongConnectionsAndKeepsHeartbeatsFlowing() throws IOException {
         new WanCommand(Action.LIMIT, "west", "east", false, 40_000_000).sendTo(controlPort);
         upload(Lane.CONTROL, 1).join();
         await().until(() -> client.isResponsive("server"));

@@ -1,0 +1,122 @@
+package dev.tidemark.index.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.ChannelClient;
+import dev.tidemark.channel.Checkpoint;
+import dev.tidemark.channel.ShardFilter;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A node with 8 cores and an endless backfill, in virtual time. Delays rise once bulk work exceeds the spare cores. */
+class BulkExecutorTest {
+    private static final Duration TASK_TIME = Duration.ofMillis(40);
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    private final Simulation simulation = new Simulation(1);
+    private final EventLoop loop = simulation.createLoop();
+    private final LiveDelayMonitor monitor = new LiveDelayMonitor(loop, task -> loop.schedule(getSearchWait(), task));
+    private final BulkExecutor executor =
+            new BulkExecutor(loop, task -> loop.schedule(TASK_TIME, task), 8, monitor, this::getCpuNanos);
+    private long cpuNanos;
+    private long tickCpuNanos;
+    private double usedCores;
+    private double spareCoresForApply = 100;
+    private double spareCoresForSearch = 100;
+    private boolean serving = true;
+
+    BulkExecutorTest() {
+        List<ChannelClient.Listener> listeners = new ArrayList<>();
+        ChannelClient relay = (_, _, _, listener) -> {
+            listeners.add(listener);
+            return new IdleSubscription();
+        };
+        ChannelClient.Subscription subscription = monitor.monitorClient(relay, () -> serving)
+                .subscribe(0, History.EMPTY, new ShardFilter(1, HashRange.ALL), new IdleSubscription());
+        Batch batch = new Batch(1, 1, null, new byte[0]);
+        loop.schedulePeriodically(TICK_INTERVAL, () -> {
+            usedCores += 0.3 * ((double) (cpuNanos - tickCpuNanos) / TICK_INTERVAL.toNanos() - usedCores);
+            tickCpuNanos = cpuNanos;
+            listeners.getFirst().onBatch(batch);
+            Duration delay = Duration.ofMillis(usedCores > spareCoresForApply ? 300 : 30);
+            loop.schedule(delay, () -> subscription.releaseCredit(batch));
+        });
+        IntStream.range(0, 96).forEach(_ -> submitRepeatedly());
+    }
+
+    @Test
+    void takesEveryCoreOfAnIdleNode() {
+        assertThat(measureUsedCores()).isBetween(7.5, 8.1);
+    }
+
+    @Test
+    void yieldsToLiveBatchesAndReturns() {
+        spareCoresForApply = 4;
+        assertThat(measureUsedCores()).isBetween(2.5, 4.0);
+        spareCoresForApply = 100;
+        assertThat(measureUsedCores()).isGreaterThan(7.5);
+    }
+
+    @Test
+    void yieldsToSearches() {
+        spareCoresForSearch = 3;
+        assertThat(measureUsedCores()).isBetween(2.0, 3.0);
+    }
+
+    @Test
+    void keepsATenthOfASaturatedNode() {
+        spareCoresForApply = -1;
+        assertThat(measureUsedCores()).isBetween(0.78, 0.85);
+    }
+
+    @Test
+    void ignoresTheDelayOfAShardThatIsBeingBackfilled() {
+        spareCoresForApply = -1;
+        serving = false;
+        assertThat(measureUsedCores()).isGreaterThan(7.5);
+    }
+
+    private double measureUsedCores() {
+        simulation.runFor(Duration.ofSeconds(15));
+        long startCpuNanos = cpuNanos;
+        simulation.runFor(Duration.ofSeconds(20));
+        return (cpuNanos - startCpuNanos) / 20e9;
+    }
+
+    private void submitRepeatedly() {
+        executor.execute(() -> {
+            cpuNanos += TASK_TIME.toNanos();
+            submitRepeatedly();
+        });
+    }
+
+    private long getCpuNanos() {
+        return cpuNanos;
+    }
+
+    private Duration getSearchWait() {
+        return Duration.ofMillis(usedCores > spareCoresForSearch ? 10 : 0);
+    }
+
+    private static final class IdleSubscription implements ChannelClient.Subscription, ChannelClient.Listener {
+        @Override
+        public void onBatch(Batch batch) {}
+
+        @Override
+        public void onGap(Checkpoint checkpoint) {}
+
+        @Override
+        public void releaseCredit(Batch batch) {}
+
+        @Override
+        public void close() {}
+    }
+}
