@@ -5,7 +5,7 @@ A rebuild from home moves every document over the link that carries the live str
 and changes, and the two lanes may or may not share a queue. Unpaced, a backfill fills the queue and live lag rises by
 seconds.
 
-## The design
+## The first design
 Index nodes pull chunks through the region's WAN relay, which delays the *requests*. The relay sees both lanes arrive,
 so one place has both the signal and the control, and home needs no state per region. A region that is fed through
 another one sends its requests to that region's relay, so each link has exactly one budget.
@@ -19,7 +19,7 @@ all that the link delivers, which is a tenth of its capacity exactly when the li
 I chose a rate over a window because a window opens in bursts of whole chunks. A window remains as a bound for a
 stalled link, when no sample arrives.
 
-## Measurements
+## Measurements on a deep queue
 Virtual time (`SharedLinkTest`): one shared queue, 250 ms round trip, 70 Mbit/s live, 96 requests outstanding. Lag is
 194 ms without a backfill.
 
@@ -52,7 +52,78 @@ chunks are against *its* limit. Small chunks made it widen the ranges, the sourc
 pipeline behind each; the mix of full chunks and small remainders also misled the relay's size estimate, which released
 bursts. Now the relay leaves requests alone, and adds one chunk's transmission time to its delay target.
 
+## Why it collapsed on a real link
+
+On separate machines that controller gave 7.5 s of lag ([first-cluster-runs.md](first-cluster-runs.md)). The guess was that two
+followers took two thirds of a link that is shared per host. That was the smaller cause. Paced UDP streams showed what
+the link is: equal shares for busy hosts, and for each a queue of only **50 ms, which then drops**. The kernel runs BBR.
+The emulator and the simulation both had a queue that never drops. Sampling `ss -ti` five times a second showed the rest:
+
+1. The rate grew by 25% per round, and the bulk lane's delay target, 120 ms, cannot occur in such a queue.
+2. Live packets were dropped at 73 Mbit/s of bulk on a 100 Mbit/s link. BBR had never left its start-up phase, and paced
+   at 1.3 to 3.4 Gbit/s, so its retransmissions overflowed the queue again. (That cluster had run uncapped at first.)
+3. One loss on the control connection delays the leader's statuses by about 400 ms, so the relay changed its parent,
+   although frames were still arriving.
+4. Each new subscription began with a burst of 4 MB, six times the queue. Live delay reached 3.7 s with bulk at 3 Mbit/s.
+
+## The present design
+
+| change | reason |
+| --- | --- |
+| The bulk rate grows by at most 2% of *both* lanes per round, and by 0.03% more per round after a decrease | An overshoot must fit the queue for the 350 ms until it is seen. In the simulation, 4.5% gave 1,316 ms of lag at the start, and 2% gave 727. |
+| The limit yields in proportion to one interval's delay; the estimate falls by 15% only after two | Yielding is cheap to undo, and a pause of the process looks like a queue. |
+| The live lane has a reservation, which falls over 15 s | The bulk lane no longer takes what flow control frees. Reserving the *peak* failed: the burst after each loss doubled it. |
+| One follower serves a link | The live stream keeps half of a link that is shared per host. The leader as the source was tried once: it lost 1.7 of 4 cores to other tenants in that run, and acknowledgements took over 1 s. |
+| The live stream is paced by rate (`SendPacer`), and a backlog under 120 ms at 1.4 times the log's rate | A replay or a burst of writes no longer overflows the queue. It costs up to 70 ms when the write rate jumps from idle. |
+| A source whose frames arrive stays a parent for 1.2 s without a status | A loss is not a failure. |
+| Early retransmissions add at most 5%, not 20% | TCP repairs the same loss at the same time. |
+
+Separate machines: home and one region, 250 ms, 90 Mbit/s, 12,000 writes/s (34 Mbit/s), 800,000 listings, one run each, in
+this order. The build had neither the smoothing of bursts nor the memory segment. "Link" is the benchmark's `wan` stage.
+
+| pacing | bulk | link, p50 / p99 / max | lag in the region, p99.9 | refused |
+| --- | --- | --- | --- | --- |
+| Adaptive | 36 Mbit/s after the ramp (about 65% of the spare) | 131 / 490 / 520 ms | 770 ms | none |
+| None, and no CPU limit | 1 to 48 | 26,346 / 30,409 / 30,409 | 30,671 | none |
+| Fixed, 30 Mbit/s | 30 | 129 / 672 / 807 | 2,114 | none |
+
+The load generator stalled for about 7 s in the warm-up of the last two runs. In the last, the burst after it fell into the
+rebuild's first seconds and caused its tail: from then on, the live lane's queueing delay stayed under 120 ms, and the lag was
+in the index nodes, which lost up to 1.5 cores to other tenants. So a fixed limit is still the gentlest on the link. The
+adaptive run lost live packets about once in 8 s, each time for one round trip, with the link only 83% full. That led to the
+smoothing. An adaptive run at 15,000 writes/s on 100 Mbit/s, whose leader lost 2 of 5 cores, refused nothing and had a
+p99.9 of 1,450 ms. The first controller had 7,143 ms there and refused 7%, on index nodes of 6 cores in place of 8.
+
+`SharedLinkTest` now has such links: packets, drops, retransmission after a round trip, and blocking per connection. Lag is
+194 ms without a backfill, on 200 Mbit/s:
+
+| queue | live | bulk | lag, maximum |
+| --- | --- | --- | --- |
+| Deep | 70 Mbit/s | 107 (83% of the spare) | 224 ms |
+| 50 ms, shared | 80 | 94 (78%) | 229 |
+| 50 ms per host | 80 | 99 (82%) | 463 |
+| 50 ms per host | 105 | 68 (71%) | 762 |
+
+## The live lane's own tail
+
+Without a backfill, the link's median was half a round trip plus about 5 ms, but frames were 200 ms late in half of all
+2 s windows. Neither slow start nor credit did that. Every 10 s, BBR closes a connection's window to four packets to
+measure the round trip, and the transport kept giving that stripe its turn. It now asks the kernel for each stripe's free
+window. At the same 15,000 writes/s, the worst delay in twelve windows of 3 s was then 90 ms, and under 30 ms in nine.
+
+## CPU
+
+Home's own region has no link to pace it, and a nice value covers neither merges nor garbage collection. `BulkExecutor`
+limits the CPU time of bulk tasks by the delay that they cause: the time from a batch's arrival until a serving shard has
+applied it, and the wait of an empty task in the search pool. A target for the machine's utilization was the alternative,
+but these nodes were slow with two of eight cores idle. In home's region, p99.9 of the lag during a rebuild was 770 and
+1,065 ms in two runs with the limit, and 1,491 ms in one without; the median was 279 and 191 against 317 ms. The limit
+cannot remove the second generation's live work: on nodes that lost cores to other tenants, lag passed 1 s with bulk work at its tenth.
+
 ## Known limits
-- The running minimum spans one to two minutes. If a route becomes longer, backfills get only their tenth for that time.
+- With the live stream above half of a link that is shared per host, finding the capacity can cost it two round trips.
+- The bulk lane takes about 15 s to fill a 200 Mbit/s link. A sender that is short of CPU looks like a queue, and slows it.
+- Without pacing, a link with a short queue collapses. `backfill.adaptive: false` needs a `backfill.max_rate`.
+- The running minimum spans 15 to 30 s. If a route becomes longer, backfills get only their tenth for that time.
 - Requests that are queued at the relay are still sent after their backfill was aborted, for at most 20 s.
 - Below about 5 Mbit/s one chunk occupies the link for over 250 ms; I did not measure such links.

@@ -55,4 +55,4 @@ would let one sick node throttle every region. The compromise: a copy that is 10
 writes to 80% of its own rate until it has caught up, unless it manages less than half of the write rate. In a model with
 copies at 55-95% of the offered rate, the backlog stays under 25 s and writes average over 95% of the copy's rate. It has
 not been run on real processes. The first version throttled just after a pause, because its sampling window still
-contained the pause; a stall now restarts the window.
+contained the pause; a stall now restarts the window. It now starts much later; see [flow-control.md](flow-control.md).

@@ -74,3 +74,21 @@ shorter disturbance pass.
 The next run refused writes with "flow control admits 5132 writes per second" in a second in which 29,420 were saved. The
 limit swings with each report, and the refusal divided the queue by its lowest value. It now uses the higher of the limit
 and its two-second average.
+
+## Throttling for copies that would have caught up
+
+The [fault campaign](fault-campaign.md) saved 18,900 of 30,000 writes/s. Its time series has outages of the log, with no writes, and
+long stretches at 1,000 to 9,000. The limits were not recorded, so the cause is inferred from the code. A recovering region
+was limited after 3 s without gaining, and a second copy after 5 s. A restarted JVM always meets that test, and the limit,
+80% of its cold replay rate, then held until it had caught up. With a fault every 8 s, one of them nearly always applied.
+
+`CatchUpLimit` now serves both. It compares two windows of 6 s, and limits only what is still falling back *and* no longer
+getting faster. It ends once the copy is faster than the original write rate. It takes 65%, not 80%, to make up for the later
+start; the region has to apply the same writes either way. In `FlowControlTest`, a region that restarts at a fifth of the write
+rate and needs 12 s to reach it now delays no write.
+
+A second copy counts from 60 s behind, not 10. The 3 s promise does not depend on it while its sibling is current. The limit
+remains because the relays keep the log for it. The cost is that a failover to a slow copy can find it up to two minutes behind.
+
+The target queueing delay is 1.2 s, up from 1. At 1.4 s, a 40% loss of capacity at a 500 ms round trip gave 3,242 ms of lag.
+The campaign has not been repeated.

@@ -103,3 +103,13 @@ The region must still become current again, and then stay so for the whole perio
 - **`IsolatedPowerLoss`.** It already demanded nothing of a region with two damaged disks. It now also demands nothing when two
   voters have not voted since their disks were created or damaged, which is the state in which `MaxRegister` must stay
   silent. One such voter exempts nothing. The safety checkers and the final convergence apply to these runs as before.
+
+## The link and flow control tests
+
+Two changes are **less strict**, because the behaviour that they describe was changed on purpose. Neither checks safety.
+
+- `SharedLinkTest.usesTheSpareCapacityAndYieldsWhenTheLinkShrinks` lets the backfill ramp up for 16 s, not 8. The faster ramp
+  overflowed real queues (`bulk-pacing.md`). Its limits on rate and lag are unchanged. The link now sends packets; a deep queue
+  behaves as before.
+- `CatchUpLimitTest`, formerly `SlowCopyLimitTest`, bounds a slow second copy's backlog at 120 s, not 25, since the limit now
+  starts at 60 s (`flow-control.md`). Its assertions on the write rate are unchanged.

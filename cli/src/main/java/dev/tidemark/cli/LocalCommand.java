@@ -94,10 +94,22 @@ final class LocalCommand {
             @Mixin DirectoryOption directory,
             @Parameters(index = "0", paramLabel = "REGION") String region,
             @Parameters(index = "1", paramLabel = "OTHER", defaultValue = WanCommand.ANY_REGION) String otherRegion,
-            @Option(names = "--ratio", defaultValue = "0", paramLabel = "RATIO", description = "Lost at random, such as 0.001.") String ratio,
-            @Option(names = "--queue", defaultValue = "0s", paramLabel = "TIME", description = "Loses what would queue for longer, such as 50ms.") String queue) {
+            @Option(
+                            names = "--ratio",
+                            defaultValue = "0",
+                            paramLabel = "RATIO",
+                            description = "Lost at random, such as 0.001.")
+                    String ratio,
+            @Option(
+                            names = "--queue",
+                            defaultValue = "0s",
+                            paramLabel = "TIME",
+                            description = "Loses what would queue for longer, such as 50ms.")
+                    String queue) {
         long queueMicros = Units.parseDuration(queue).toNanos() / 1_000;
-        directory.attachCluster().setLinkLoss(region, otherRegion, new WanCommand.Loss(Units.parseRatio(ratio), queueMicros));
+        directory
+                .attachCluster()
+                .setLinkLoss(region, otherRegion, new WanCommand.Loss(Units.parseRatio(ratio), queueMicros));
     }
 
     @Command(name = "kill", description = "Ends a node with SIGKILL.")

@@ -1,11 +1,11 @@
 package dev.tidemark.rig.wan;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * One direction of the link between two regions: a FIFO queue in front of a rate cap, followed by a fixed delay. All
@@ -19,14 +19,15 @@ final class LinkDirection {
     private static final long MAX_BITS_PER_SECOND = 4_000_000_000L;
 
     private static final double PACKET_BYTES = 1448;
-private static final int MAX_RETRANSMISSION_COUNT = 8;
+    private static final int MAX_RETRANSMISSION_COUNT = 8;
 
-private final EventLoop loop;
+    private final EventLoop loop;
     private final long delayNanos;
     private final Set<Pipe> stalledPipes = new LinkedHashSet<>();
     private double nanosPerByte;
     private long queueEndNanos = System.nanoTime();
-    private WanCommand.Loss loss = WanCommand.Loss.NONE; private boolean cut;
+    private WanCommand.Loss loss = WanCommand.Loss.NONE;
+    private boolean cut;
 
     LinkDirection(EventLoop loop, WanSpec.Link link) {
         this.loop = loop;
@@ -55,9 +56,11 @@ private final EventLoop loop;
     /** Returns how long TCP takes to repair the losses among {@code byteCount} bytes that wait for {@code queueNanos}. */
     long sampleRepairNanos(int byteCount, long queueNanos) {
         boolean overflows = loss.queueMicros() > 0 && queueNanos > loss.queueMicros() * 1_000;
-        double lossProbability = overflows ? 1 : 1 - Math.pow(1 - loss.packetRatio(), Math.ceil(byteCount / PACKET_BYTES));
+        double lossProbability =
+                overflows ? 1 : 1 - Math.pow(1 - loss.packetRatio(), Math.ceil(byteCount / PACKET_BYTES));
         int retransmissionCount = 0;
-        while (retransmissionCount < MAX_RETRANSMISSION_COUNT && ThreadLocalRandom.current().nextDouble() < lossProbability) {
+        while (retransmissionCount < MAX_RETRANSMISSION_COUNT
+                && ThreadLocalRandom.current().nextDouble() < lossProbability) {
             retransmissionCount++;
             lossProbability = loss.packetRatio();
         }
@@ -78,7 +81,8 @@ private final EventLoop loop;
             case RELOAD -> {}
             case CUT -> cut = true;
             case LIMIT -> setCap(command.bitsPerSecond());
-            case LOSE -> loss = command.loss(); case HEAL -> {
+            case LOSE -> loss = command.loss();
+            case HEAL -> {
                 cut = false;
                 List<Pipe> pipes = List.copyOf(stalledPipes);
                 stalledPipes.clear();

@@ -65,8 +65,8 @@ final class Pipe extends ChannelInboundHandlerAdapter {
         lastDepartureNanos = direction.isCut() ? nowNanos : direction.reserveCapacity(bytes.readableBytes(), nowNanos);
         queuedBytes += bytes.readableBytes();
         // Chunks arrive in order, so a loss also holds back those behind it.
-long repairNanos = direction.sampleRepairNanos(bytes.readableBytes(), lastDepartureNanos - nowNanos);
-chunks.add(new Chunk(bytes, lastDepartureNanos + direction.getDelayNanos() + repairNanos));
+        long repairNanos = direction.sampleRepairNanos(bytes.readableBytes(), lastDepartureNanos - nowNanos);
+        chunks.add(new Chunk(bytes, lastDepartureNanos + direction.getDelayNanos() + repairNanos));
         advance();
     }
 

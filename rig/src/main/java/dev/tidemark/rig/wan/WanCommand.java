@@ -13,7 +13,8 @@ import java.net.Socket;
  * @param bitsPerSecond the new cap, for {@link Action#LIMIT}
  * @param loss the new losses, for {@link Action#LOSE}
  */
-public record WanCommand(Action action, String sourceRegion, String targetRegion, boolean oneWay, long bitsPerSecond, Loss loss) {
+public record WanCommand(
+        Action action, String sourceRegion, String targetRegion, boolean oneWay, long bitsPerSecond, Loss loss) {
     /** Matches every region. */
     public static final String ANY_REGION = "*";
 
@@ -23,7 +24,9 @@ public record WanCommand(Action action, String sourceRegion, String targetRegion
     public enum Action {
         CUT,
         HEAL,
-        LIMIT, LOSE, /** Adds the links and routes that the configuration has gained. */
+        LIMIT,
+        LOSE,
+        /** Adds the links and routes that the configuration has gained. */
         RELOAD
     }
 

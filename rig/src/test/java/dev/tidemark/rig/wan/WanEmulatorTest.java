@@ -1,7 +1,5 @@
 package dev.tidemark.rig.wan;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -34,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs two transports through the emulator. */
 @Timeout(90)
@@ -94,13 +94,15 @@ class WanEmulatorTest {
     void addsARoundTripForALoss(double packetRatio, long queueMicros) throws IOException {
         upload(Lane.REQUEST, 1).join();
         new WanCommand(Action.LIMIT, "west", "east", false, 40_000_000).sendTo(controlPort);
-        new WanCommand(Action.LOSE, "east", "west", true, 0, new WanCommand.Loss(packetRatio, queueMicros)).sendTo(controlPort);
+        new WanCommand(Action.LOSE, "east", "west", true, 0, new WanCommand.Loss(packetRatio, queueMicros))
+                .sendTo(controlPort);
         long startNanos = System.nanoTime();
         upload(Lane.REQUEST, 600_000).join();
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(ROUND_TRIP.multipliedBy(2));
     }
 
-    @Test void sharesTheCapAmongConnectionsAndKeepsHeartbeatsFlowing() throws IOException {
+    @Test
+    void sharesTheCapAmongConnectionsAndKeepsHeartbeatsFlowing() throws IOException {
         new WanCommand(Action.LIMIT, "west", "east", false, 40_000_000).sendTo(controlPort);
         upload(Lane.CONTROL, 1).join();
         await().until(() -> client.isResponsive("server"));
