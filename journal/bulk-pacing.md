@@ -70,7 +70,7 @@ The emulator and the simulation both had a queue that never drops. Sampling `ss 
 
 | change | reason |
 | --- | --- |
-| The bulk rate grows by at most 2% of *both* lanes per round, and by 0.03% more per round after a decrease | An overshoot must fit the queue for the 350 ms until it is seen. In the simulation, 4.5% gave 1,316 ms of lag at the start, and 2% gave 727. |
+| The bulk rate grows by at most 2% of *both* lanes per round, and by 0.03% more per round after a decrease | An overshoot must fit the queue for the 350 ms until it is seen. In the simulation, 4.5% gave 1,316 ms of lag at the start, and 2%, with the next change, 727. |
 | The limit yields in proportion to one interval's delay; the estimate falls by 15% only after two | Yielding is cheap to undo, and a pause of the process looks like a queue. |
 | The live lane has a reservation, which falls over 15 s | The bulk lane no longer takes what flow control frees. Reserving the *peak* failed: the burst after each loss doubled it. |
 | One follower serves a link | The live stream keeps half of a link that is shared per host. The leader as the source was tried once: it lost 1.7 of 4 cores to other tenants in that run, and acknowledgements took over 1 s. |
@@ -89,7 +89,7 @@ this order. The build had neither the smoothing of bursts nor the memory segment
 
 The load generator stalled for about 7 s in the warm-up of the last two runs. In the last, the burst after it fell into the
 rebuild's first seconds and caused its tail: from then on, the live lane's queueing delay stayed under 120 ms, and the lag was
-in the index nodes, which lost up to 1.5 cores to other tenants. So a fixed limit is still the gentlest on the link. The
+in the index nodes. So a fixed limit is still the gentlest on the link. The
 adaptive run lost live packets about once in 8 s, each time for one round trip, with the link only 83% full. That led to the
 smoothing. An adaptive run at 15,000 writes/s on 100 Mbit/s, whose leader lost 2 of 5 cores, refused nothing and had a
 p99.9 of 1,450 ms. The first controller had 7,143 ms there and refused 7%, on index nodes of 6 cores in place of 8.
@@ -109,7 +109,13 @@ p99.9 of 1,450 ms. The first controller had 7,143 ms there and refused 7%, on in
 Without a backfill, the link's median was half a round trip plus about 5 ms, but frames were 200 ms late in half of all
 2 s windows. Neither slow start nor credit did that. Every 10 s, BBR closes a connection's window to four packets to
 measure the round trip, and the transport kept giving that stripe its turn. It now asks the kernel for each stripe's free
-window. At the same 15,000 writes/s, the worst delay in twelve windows of 3 s was then 90 ms, and under 30 ms in nine.
+window. At the same 15,000 writes/s, the worst delay in eleven windows of 3 s was then 69 ms, and under 30 ms in nine.
+
+Random loss was only simulated, without TCP's congestion window. At 0.1% of the segments and 70 Mbit/s, the stream loses six a
+second, and since it is applied in order it is nearly always waiting for one. The median rose from 194 to 389 ms and the maximum
+to 737, and a backfill got 62% of the spare link. A p99.9 of 500 ms is then out of reach: half a round trip, one retransmission
+and a tick already take that long. More stripes cannot help. Parity frames could, but on TCP each loss also blocks what follows it
+on its connection, so they need datagrams. I did not build that.
 
 ## CPU
 

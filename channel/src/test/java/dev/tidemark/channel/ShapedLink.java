@@ -29,6 +29,7 @@ public final class ShapedLink {
     private static final long RETRANSMIT_DELAY_NANOS = Duration.ofMillis(280).toNanos();
     private static final double SHALLOW_QUEUE_SECONDS = 0.05;
     private static final int PACKET_BYTES = 48_000;
+    private static final int SEGMENT_BYTES = 1448;
     private static final int STRIPE_COUNT = 4;
 
     /** How the link queues packets. */
@@ -53,7 +54,7 @@ public final class ShapedLink {
         }
     }
 
-    private record Packet(Transfer transfer, int bytes) {}
+    private record Packet(String host, Transfer transfer, int bytes) {}
 
     private static final class PacketQueue {
         final Deque<Packet> packets = new ArrayDeque<>();
@@ -70,6 +71,7 @@ public final class ShapedLink {
 
     private Queueing queueing = Queueing.DEEP;
     private double bytesPerSecond;
+    private double lossRatio;
     private boolean transmitting;
     private long maxQueueNanos;
     private long droppedBytes;
@@ -85,6 +87,11 @@ public final class ShapedLink {
 
     public void setQueueing(Queueing queueing) {
         this.queueing = queueing;
+    }
+
+    /** Loses this share of the TCP segments of 1,448 bytes, at random. */
+    public void setLossRatio(double lossRatio) {
+        this.lossRatio = lossRatio;
     }
 
     /** Returns the longest queueing delay since the last call. */
@@ -106,7 +113,7 @@ public final class ShapedLink {
         Deque<Transfer> connection = selectConnection(host, destination, Lane.CONTROL);
         Transfer transfer = new Transfer(connection, () -> {}, 1);
         connection.add(transfer);
-        simulation.schedule(duration.toNanos(), () -> enqueuePacket(host, new Packet(transfer, 1)));
+        simulation.schedule(duration.toNanos(), () -> enqueuePacket(new Packet(host, transfer, 1)));
     }
 
     RoleContext wrapContext(RoleContext context) {
@@ -136,16 +143,17 @@ public final class ShapedLink {
         Transfer transfer = new Transfer(selectConnection(host, destination, lane), departure, bytes);
         transfer.connection.add(transfer);
         for (int offset = 0; offset < bytes; offset += PACKET_BYTES) {
-            enqueuePacket(host, new Packet(transfer, Math.min(PACKET_BYTES, bytes - offset)));
+            enqueuePacket(new Packet(host, transfer, Math.min(PACKET_BYTES, bytes - offset)));
         }
     }
 
-    private void enqueuePacket(String host, Packet packet) {
-        PacketQueue queue = queues.computeIfAbsent(queueing == Queueing.PER_HOST ? host : "", _ -> new PacketQueue());
+    private void enqueuePacket(Packet packet) {
+        PacketQueue queue =
+                queues.computeIfAbsent(queueing == Queueing.PER_HOST ? packet.host() : "", _ -> new PacketQueue());
         double queueSeconds = queue.bytes * queues.size() / bytesPerSecond;
         if (queueing != Queueing.DEEP && queueSeconds > SHALLOW_QUEUE_SECONDS) {
             droppedBytes += packet.bytes();
-            simulation.schedule(RETRANSMIT_DELAY_NANOS, () -> enqueuePacket(host, packet));
+            simulation.schedule(RETRANSMIT_DELAY_NANOS, () -> enqueuePacket(packet));
             return;
         }
         maxQueueNanos = Math.max(maxQueueNanos, (long) (queueSeconds * 1e9));
@@ -176,6 +184,12 @@ public final class ShapedLink {
         }
         simulation.schedule((long) (packet.bytes() * 1e9 / bytesPerSecond), () -> {
             packet.transfer().missingBytes -= packet.bytes();
+            if (lossRatio > 0
+                    && simulation.getRandom().nextDouble() < lossRatio * Math.ceilDiv(packet.bytes(), SEGMENT_BYTES)) {
+                packet.transfer().missingBytes += SEGMENT_BYTES;
+                Packet segment = new Packet(packet.host(), packet.transfer(), SEGMENT_BYTES);
+                simulation.schedule(RETRANSMIT_DELAY_NANOS, () -> enqueuePacket(segment));
+            }
             Deque<Transfer> connection = packet.transfer().connection;
             while (!connection.isEmpty() && connection.getFirst().missingBytes == 0) {
                 simulation.schedule(EXTRA_DELAY_NANOS, connection.remove().departure);

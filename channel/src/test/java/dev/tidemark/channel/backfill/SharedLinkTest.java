@@ -103,6 +103,17 @@ class SharedLinkTest {
     }
 
     @Test
+    void losesOneRoundTripToRandomLoss() {
+        link.setQueueing(Queueing.PER_HOST);
+        link.setLossRatio(0.001);
+        startBackfill();
+        runLiveStream("start", 15);
+        Result result = runLiveStream("0.1% loss", 20);
+        assertThat(result.medianLagMs()).isLessThan(500);
+        assertThat(result.maxLagMs()).isLessThan(800);
+    }
+
+    @Test
     void keepsAParentWhoseStatusesAreDelayedByALoss() {
         runLiveStream("start", 1);
         link.stallControlLane("home-1", "eu-1", Duration.ofMillis(800));

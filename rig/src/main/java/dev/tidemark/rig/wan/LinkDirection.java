@@ -64,7 +64,7 @@ final class LinkDirection {
             retransmissionCount++;
             lossProbability = loss.packetRatio();
         }
-        return retransmissionCount * 2 * delayNanos;
+        return retransmissionCount * 2L * delayNanos;
     }
 
     /** Resumes {@code pipe} when the cut heals. */
