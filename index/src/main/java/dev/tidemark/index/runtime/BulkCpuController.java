@@ -48,8 +48,10 @@ final class BulkCpuController {
         if (delayed) {
             limitCores *= DECREASE_FACTOR;
         } else {
-            // A limit that is not in use has not been tested, and would admit a burst.
-            limitCores += limitCores < 2 * sample.usedCores() + guaranteedCores ? growth : -growth;
+            // A limit that is not in use has not been tested, and would admit a burst. An interval of over a second
+            // includes the idle time between two backfills.
+            boolean inUse = limitCores < 2 * sample.usedCores() + guaranteedCores && growth < guaranteedCores;
+            limitCores += inUse ? growth : -growth;
         }
         limitCores = Math.clamp(limitCores, guaranteedCores, coreCount);
     }

@@ -66,6 +66,13 @@ class BulkExecutorTest {
     }
 
     @Test
+    void startsAtATenthAfterAnIdleInterval() {
+        BulkCpuController controller = new BulkCpuController(8);
+        controller.addSample(new BulkCpuController.Sample(60, 0.001, 0, 0));
+        assertThat(controller.getLimitCores()).isEqualTo(0.8);
+    }
+
+    @Test
     void yieldsToSearches() {
         spareCoresForSearch = 3;
         assertThat(measureUsedCores()).isBetween(2.0, 3.0);
