@@ -49,22 +49,22 @@ public final class CompareOptions {
     Integer writeRate;
 
     @Option(names = "--search-rate", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-    int searchRate = 2_000;
+    int searchRate = 4_500;
 
     @Option(names = "--warm-up", paramLabel = "TIME", description = "Default: 60s.")
     Duration warmUp = Duration.ofSeconds(60);
 
     @Option(
-            names = "--search-duration",
-            paramLabel = "TIME",
-            description = "Of the standard mix, and of the queries that never repeat. Default: 40s.")
-    Duration searchDuration = Duration.ofSeconds(40);
+            names = "--rounds",
+            paramLabel = "N",
+            description = "Rounds of 12 s: no searches, the mix, queries that never repeat. Default: ${DEFAULT-VALUE}.")
+    int roundCount = 10;
 
     @Option(
-            names = "--class-duration",
-            paramLabel = "TIME",
-            description = "The same for each query class; 0 skips them. Default: 10s.")
-    Duration classDuration = Duration.ofSeconds(10);
+            names = "--class-rounds",
+            paramLabel = "N",
+            description = "The same for each query class. Default: ${DEFAULT-VALUE}.")
+    int classRoundCount = 2;
 
     @Option(names = "--write-duration", paramLabel = "TIME", description = "Of writes alone. Default: 2m.")
     Duration writeDuration = Duration.ofMinutes(2);
@@ -107,8 +107,7 @@ public final class CompareOptions {
                 openSearchHome != null || !includesEngine(Engine.OPENSEARCH),
                 "expected --opensearch-home or TIDEMARK_OPENSEARCH_HOME; .ci/install-opensearch DIR installs it");
         require(getWriteRate() > 0 && searchRate > 0, "--write-rate and --search-rate must be positive");
-        require(searchDuration.toSeconds() >= 4, "--search-duration must be at least 4s");
-        require(classDuration.isZero() || classDuration.toSeconds() >= 2, "--class-duration must be 0 or at least 2s");
+        require(roundCount >= 1 && classRoundCount >= 0, "--rounds must be positive, and --class-rounds not negative");
         require(writeDuration.toSeconds() >= 1, "--write-duration must be at least 1s");
         require(replicaCount >= 0, "--replicas must not be negative, got " + replicaCount);
         require(

@@ -28,15 +28,29 @@ record ComparedServer(
 
     /** The best of the settings that journal/peer-comparison.md lists. */
     private static final Map<String, String> OPENSEARCH_SETTINGS = Map.of(
-            "index.refresh_interval", "1s",
-            "index.translog.durability", "async",
-            "index.translog.flush_threshold_size", "2gb",
-            "index.merge.scheduler.auto_throttle", "false",
-            "index.search.concurrent_segment_search.mode", "none");
+            "index.refresh_interval",
+            "1s",
+            "index.translog.durability",
+            "async",
+            "index.translog.flush_threshold_size",
+            "2gb",
+            "index.merge.scheduler.auto_throttle",
+            "false",
+            "index.merge_on_flush.enabled",
+            "false",
+            "index.merge.policy.floor_segment",
+            "2mb",
+            "index.compound_format",
+            "false",
+            "index.use_compound_file",
+            "false",
+            "index.search.concurrent_segment_search.mode",
+            "none");
 
     private static final List<String> OPENSEARCH_JAVA_OPTIONS = List.of(
             "-Xms8g",
             "-Xmx8g",
+            "-XX:+UseParallelGC",
             "-XX:+UseCompactObjectHeaders",
             "--add-modules=jdk.incubator.vector",
             "-Dorg.apache.lucene.store.MMapDirectory.sharedArenaMaxPermits=1");

@@ -20,6 +20,7 @@ final class CostMeasurement {
 
     private static final int IDLE_SECONDS = 3;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+    private static final int PHASE_SECONDS = 4;
     private static final double COMPARE_RATIO = 0.02;
 
     private final ComparedServer server;
@@ -66,47 +67,35 @@ final class CostMeasurement {
         bench.warmUp = options.warmUp;
         bench.duration = Duration.ZERO;
         bench.compareRatio = COMPARE_RATIO;
-        long halfSeconds = options.searchDuration.toSeconds() / 2;
-        for (SearchMix mix : List.of(
-                SearchMix.STANDARD,
-                SearchMix.NONE,
-                SearchMix.UNIQUE,
-                SearchMix.UNIQUE,
-                SearchMix.NONE,
-                SearchMix.STANDARD)) {
-            addPhase(bench, mix, halfSeconds);
+        for (int round = 0; round < options.roundCount; round++) {
+            addRound(bench, SearchMix.STANDARD, SearchMix.UNIQUE);
         }
-        for (Kind kind : options.classDuration.isZero() ? new Kind[0] : Kind.values()) {
-            addPhase(bench, SearchMix.createForClass(kind, false), options.classDuration.toSeconds());
-            addPhase(bench, SearchMix.createForClass(kind, true), options.classDuration.toSeconds());
+        for (int round = 0; round < options.classRoundCount; round++) {
+            for (Kind kind : Kind.values()) {
+                addRound(bench, SearchMix.createForClass(kind, false), SearchMix.createForClass(kind, true));
+            }
         }
+        addPhase(bench, SearchMix.NONE);
         JsonNode phases = runBench(bench).path("phases");
-        JsonNode baseline = phases.path(SearchMix.NONE.name());
-        for (String mix : phases.propertyNames()) {
-            JsonNode phase = phases.path(mix);
-            double searchRate = phase.at("/searches/per_s").asDouble(0);
-            if (searchRate > 0) {
+        phases.forEachEntry((mix, phase) -> {
+            if (phase.has("us_per_search")) {
                 Map<String, Double> microsByRole = new TreeMap<>();
-                phase.path("cores")
-                        .forEachEntry((role, cores) -> microsByRole.put(
-                                role,
-                                (cores.asDouble()
-                                                - baseline.path("cores")
-                                                        .path(role)
-                                                        .asDouble(0))
-                                        * 1e6
-                                        / searchRate));
+                phase.path("us_per_search").forEachEntry((role, micros) -> microsByRole.put(role, micros.asDouble()));
                 putCost(result.withObjectProperty("searches").putObject(mix), microsByRole)
                         .set("latency", phase.path("searches"));
             }
-        }
+        });
         result.set("lag", phases.path(SearchMix.STANDARD.name()).path("lag"));
     }
 
-    private static void addPhase(BenchOptions bench, SearchMix mix, long seconds) {
+    private static void addRound(BenchOptions bench, SearchMix withRepeats, SearchMix unique) {
+        List.of(SearchMix.NONE, withRepeats, unique).forEach(mix -> addPhase(bench, mix));
+    }
 
-        bench.searchPhases.add(mix.name() + ":" + seconds + "s");
-        bench.duration = bench.duration.plusSeconds(seconds);
+    private static void addPhase(BenchOptions bench, SearchMix mix) {
+
+        bench.searchPhases.add(mix.name() + ":" + PHASE_SECONDS + "s");
+        bench.duration = bench.duration.plusSeconds(PHASE_SECONDS);
     }
 
     /** Counts from idle to idle, so the merges and compactions that the writes leave pending are included. */

@@ -3,11 +3,11 @@ package dev.tidemark.rig.bench;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.tidemark.core.Json;
 import dev.tidemark.rig.bench.Measurements.Window;
+import dev.tidemark.rig.workload.SearchMix;
 import dev.tidemark.rig.workload.SearchQuery;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -124,28 +124,28 @@ final class Report {
 
     /** Phases of the same mix are reported together. */
     private void addPhases(Measurements measurements) {
-        Map<String, List<Window>> windowsByMix = new LinkedHashMap<>();
-        for (SearchPhase phase : SearchPhase.parsePhases(options)) {
-            windowsByMix
-                    .computeIfAbsent(phase.mix().name(), _ -> new ArrayList<>())
-                    .add(phase.getMeasuredWindow());
-        }
-        windowsByMix.forEach((mix, windows) -> {
-            String pointer = "/phases/" + mix.replace("/", "~1");
+        List<SearchPhase> phases = SearchPhase.parsePhases(options);
+        for (SearchMix mix : phases.stream().map(SearchPhase::mix).distinct().toList()) {
+            List<SearchPhase> ownPhases =
+                    phases.stream().filter(phase -> phase.mix().equals(mix)).toList();
+            List<Window> windows =
+                    ownPhases.stream().map(SearchPhase::getMeasuredWindow).toList();
+            String pointer = "/phases/" + mix.name().replace("/", "~1");
             Window total = new Window(
                     0, windows.stream().mapToInt(Window::getSecondCount).sum());
-            addRow(pointer + "/searches", "phase " + mix, measurements.sumPrefix(Series.SEARCH, windows), total);
+            Histogram searches = measurements.sumPrefix(Series.SEARCH, windows);
+            addRow(pointer + "/searches", "phase " + mix.name(), searches, total);
             addRow(pointer + "/lag", "  lag", measurements.sumPrefix(Series.LAG, windows), total);
-            for (String roles : measurements.getSuffixes(Series.CPU)) {
-                long micros = windows.stream()
-                        .mapToLong(window -> measurements
-                                .sumSeries(Series.CPU + roles, window)
-                                .getTotalCount())
-                        .sum();
-                json.withObject(pointer + "/cores").put(roles, micros / 1e6 / total.getSecondCount());
+            if (searches.getTotalCount() > 0) {
+                for (String roles : measurements.getSuffixes(Series.CPU)) {
+                    double micros = ownPhases.stream()
+                            .mapToDouble(phase -> phase.sumBeyondBaseline(phases, measurements, Series.CPU + roles))
+                            .sum();
+                    json.withObject(pointer + "/us_per_search").put(roles, round(micros / searches.getTotalCount()));
+                }
+                addNote("CPU us per search in phase %s: %s", mix.name(), json.at(pointer + "/us_per_search"));
             }
-            addNote("cores in phase %s: %s", mix, json.at(pointer + "/cores"));
-        });
+        }
     }
 
     private void addRow(String pointer, String label, Histogram histogram, Window window) {

@@ -6,6 +6,7 @@ import dev.tidemark.rig.workload.SearchMix;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The seconds of run time in which the searches come from one mix. */
 record SearchPhase(SearchMix mix, Window window) {
@@ -40,6 +41,28 @@ record SearchPhase(SearchMix mix, Window window) {
             }
         }
         return SearchMix.STANDARD;
+    }
+
+    /**
+     * Returns this phase's total of a counter, less what the nearest phases without searches lead one to expect. Merges and
+     * compilation come in bursts of many seconds, so distant phases would be a poor baseline.
+     */
+    double sumBeyondBaseline(List<SearchPhase> phases, Measurements measurements, String series) {
+        int index = phases.indexOf(this);
+        double baselineRate = Stream.of(phases.subList(0, index).reversed(), phases.subList(index, phases.size()))
+                .flatMap(side -> side.stream()
+                        .filter(phase -> phase.mix.equals(SearchMix.NONE))
+                        .limit(1))
+                .mapToDouble(phase -> phase.getRate(measurements, series))
+                .average()
+                .orElse(0);
+        return (getRate(measurements, series) - baselineRate)
+                * getMeasuredWindow().getSecondCount();
+    }
+
+    private double getRate(Measurements measurements, String series) {
+        return (double) measurements.sumSeries(series, getMeasuredWindow()).getTotalCount()
+                / getMeasuredWindow().getSecondCount();
     }
 
     /** Leaves out the first second, in which the cluster may still work on the previous phase's searches. */
