@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One bench process from start to end: load, traffic, final comparison and report. */
 public final class Benchmark {
     private static final long WRITE_STREAM = 10;
-    private static final int MAX_IO_THREADS = 4;
+    private static final int MAX_IO_THREADS = 8;
 
     record ProcessResult(
             List<Measurements.EncodedHistogram> histograms, List<Checks.Summary> checks, TrafficRun.Outcome outcome) {}
@@ -97,8 +97,15 @@ public final class Benchmark {
         context.log()
                 .accept("warming up for " + options.warmUp.toSeconds() + " s, then measuring for "
                         + options.duration.toSeconds() + " s");
-        TrafficRun.Outcome outcome = new TrafficRun(context, recorder, writeLoad).run(queries, events.getEvents());
-        compareFinalState(writeLoad);
+        TrafficRun.Outcome outcome;
+        PartitionState[] ownStates;
+        try (var _ = new ExitDeferral()) {
+            outcome = runTraffic(recorder, writeLoad, queries, events);
+            ownStates = writeLoad == null
+                    ? new PartitionState[0]
+                    : new PartitionState[] {resolveFinalState(writeLoad.getHistory())};
+        }
+        compareFinalState(ownStates);
 
         Measurements allMeasurements = new Measurements();
         Checks allChecks = new Checks();
@@ -121,6 +128,23 @@ public final class Benchmark {
                     options.csvFile, allMeasurements, clock, context.targets().getRegions());
         }
         return report;
+    }
+
+    /** Saves the state also if the run ends early, since the next run would otherwise have to load the index again. */
+    private TrafficRun.Outcome runTraffic(
+            Recorder recorder, @Nullable WriteLoad writeLoad, SearchGenerator queries, RunEvents events)
+            throws IOException, InterruptedException {
+        try {
+            return new TrafficRun(context, recorder, writeLoad).run(queries, events.getEvents());
+        } catch (IOException | InterruptedException e) {
+            if (writeLoad != null && options.stateFile != null) {
+                Thread.interrupted();
+                writeLoad.awaitOutcomes();
+                resolveFinalState(writeLoad.getHistory());
+                context.log().accept("the run ended early; its state is in " + options.stateFile);
+            }
+            throw e;
+        }
     }
 
     /** Returns once every region holds all listings. The result is null in a process that does not write. */
@@ -186,10 +210,7 @@ public final class Benchmark {
     }
 
     /** Each region is compared by the process that probes it, so that no listing crosses the WAN. */
-    private void compareFinalState(@Nullable WriteLoad writeLoad) throws IOException {
-        PartitionState[] ownStates = writeLoad == null
-                ? new PartitionState[0]
-                : new PartitionState[] {resolveFinalState(writeLoad.getHistory())};
+    private void compareFinalState(PartitionState[] ownStates) throws IOException {
         List<PartitionState> states = context.group().exchange(ownStates, PartitionState[].class).stream()
                 .flatMap(Arrays::stream)
                 .toList();

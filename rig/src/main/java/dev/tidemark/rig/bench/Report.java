@@ -265,6 +265,14 @@ final class Report {
                     measurements.sumSeries(Series.OUTAGE_LAG + region, measured),
                     measured);
         }
+        if (options.writeRate > 0) {
+            long gapMillis = outcomes.stream()
+                    .mapToLong(TrafficRun.Outcome::maxWriteGapMillis)
+                    .max()
+                    .orElse(0);
+            json.put("max_write_gap_ms", gapMillis);
+            addNote("longest time without a saved write: %,d ms", gapMillis);
+        }
         json.put(
                 "clock_error_bound_ms",
                 round(outcomes.stream()

@@ -22,10 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** The timed part of a benchmark in one process: traffic, probes and events, then the lag of every write. */
 final class TrafficRun {
     private static final int PROGRESS_INTERVAL_SECONDS = 5;
+    private static final int MAX_SEARCH_RATE_PER_THREAD = 20_000;
     private static final long READ_STREAM = 20;
 
     /** {@code catchUpNanos} is -1 without an outage, and if the region did not catch up. */
-    record Outcome(long clockErrorNanos, long catchUpNanos) {}
+    record Outcome(long clockErrorNanos, long catchUpNanos, long maxWriteGapMillis) {}
 
     private final BenchContext context;
     private final BenchOptions options;
@@ -78,8 +79,13 @@ final class TrafficRun {
         SplittableRandom sampleRandom = searchRandom.split();
         Double searchRate = assignment.searchRates().get(region);
         if (searchRate != null) {
-            tasks.add(_ ->
-                    reads.runSearches(searchRate, SearchPhase.parsePhases(options), options.checkRatio, searchRandom));
+            // Independent Poisson processes add up to one.
+            int threadCount = (int) Math.ceil(searchRate / MAX_SEARCH_RATE_PER_THREAD);
+            for (int thread = 1; thread <= threadCount; thread++) {
+                SplittableRandom random = thread == threadCount ? searchRandom : searchRandom.split();
+                tasks.add(_ -> reads.runSearches(
+                        searchRate / threadCount, SearchPhase.parsePhases(options), options.checkRatio, random));
+            }
         }
         if (options.skipProbes) {
             return;
@@ -190,7 +196,10 @@ final class TrafficRun {
                         recorder.measurements());
             });
         }
-        return new Outcome(errorNanos, catchUpNanos.get());
+        return new Outcome(
+                errorNanos,
+                catchUpNanos.get(),
+                writes == null ? 0 : writes.getHistory().findMaxGapMillis(options.warmUp, clock.getTotalDuration()));
     }
 
     private LagAnalysis.@Nullable Outage getOutage() {

@@ -195,6 +195,17 @@ final class WriteHistory {
         return seqNos;
     }
 
+    /** Returns the longest time between two run times in which no saved write was acknowledged. */
+    long findMaxGapMillis(Duration from, Duration to) {
+        long gapMillis = 0;
+        long maxGapMillis = 0;
+        for (int millisecond = (int) from.toMillis(); millisecond < to.toMillis(); millisecond++) {
+            gapMillis = acknowledgedSeqNos.get(millisecond) == 0 ? gapMillis + 1 : 0;
+            maxGapMillis = Math.max(maxGapMillis, gapMillis);
+        }
+        return maxGapMillis;
+    }
+
     Set<Integer> getSlotsWithUnknownWrites() {
         return unknownWritesBySlot.keySet();
     }

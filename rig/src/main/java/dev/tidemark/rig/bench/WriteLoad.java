@@ -50,7 +50,7 @@ final class WriteLoad {
     }
 
     /** Blocks until the end of the run, and until every write has an outcome. */
-    void run(RestTarget home, Recorder recorder) throws IOException, InterruptedException {
+    synchronized void run(RestTarget home, Recorder recorder) throws IOException, InterruptedException {
         RunClock clock = recorder.clock();
         OpenLoop.createPoisson(
                         clock.startNanos(),
@@ -61,6 +61,11 @@ final class WriteLoad {
                         clock.getTotalDuration(),
                         generator::createBatch,
                         (batch, scheduledNanos) -> sendBatch(batch, scheduledNanos, home, recorder));
+        pendingRequests.awaitAll();
+    }
+
+    /** Waits until the thread in {@link #run}, which has been interrupted, has left it and every write has an outcome. */
+    synchronized void awaitOutcomes() throws IOException, InterruptedException {
         pendingRequests.awaitAll();
     }
 

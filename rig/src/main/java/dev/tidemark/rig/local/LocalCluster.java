@@ -70,7 +70,7 @@ public final class LocalCluster implements AutoCloseable {
             }
             throw e;
         } finally {
-            removeShutdownHook(abortHook);
+            ShutdownHooks.removeHook(abortHook);
         }
     }
 
@@ -369,14 +369,6 @@ public final class LocalCluster implements AutoCloseable {
             IOUtils.rm(path);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot delete " + path + ": " + e.getMessage(), e);
-        }
-    }
-
-    static void removeShutdownHook(Thread hook) {
-        try {
-            Runtime.getRuntime().removeShutdownHook(hook);
-        } catch (IllegalStateException shuttingDown) {
-            // The hook is running.
         }
     }
 }

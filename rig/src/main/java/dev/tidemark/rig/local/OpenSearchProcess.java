@@ -101,7 +101,7 @@ public final class OpenSearchProcess implements AutoCloseable {
     @Override
     public void close() throws IOException {
         process.destroyForcibly().onExit().join();
-        LocalCluster.removeShutdownHook(abortHook);
+        ShutdownHooks.removeHook(abortHook);
         IOUtils.rm(directory);
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.rig.workload;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashSet;
@@ -20,6 +22,7 @@ public final class ListingGenerator {
     static final int MAX_PRICE = 200_000;
 
     private static final int WORD_COUNT = 200_000;
+    private static final int WORD_SLOT_BYTES = 16;
     private static final int CATEGORY_COUNT = 1_500;
     private static final int BRAND_COUNT = 5_000;
     private static final int SELLER_COUNT = 2_000_000;
@@ -35,7 +38,9 @@ public final class ListingGenerator {
 
     private final long seed;
     private final long loadedCount;
-    private final String[] words;
+    /** One slot for each word: its length with a trailing space, then its letters and that space. */
+    private final byte[] vocabulary;
+
     private final ZipfSampler wordSampler = new ZipfSampler(WORD_COUNT, 1.0);
     private final ZipfSampler categorySampler = new ZipfSampler(CATEGORY_COUNT, 0.8);
     private final ZipfSampler brandSampler = new ZipfSampler(BRAND_COUNT, 1.0);
@@ -44,11 +49,11 @@ public final class ListingGenerator {
     public ListingGenerator(long seed, long loadedCount) {
         this.seed = seed;
         this.loadedCount = loadedCount;
-        this.words = createVocabulary(Seeds.createRandom(seed));
+        this.vocabulary = createVocabulary(Seeds.createRandom(seed));
     }
 
     /** Returns distinct pronounceable words, the frequent ones shorter. */
-    private static String[] createVocabulary(SplittableRandom random) {
+    private static byte[] createVocabulary(SplittableRandom random) {
         Set<String> vocabulary = new LinkedHashSet<>();
         while (vocabulary.size() < WORD_COUNT) {
             int length = 3 + ((int) StrictMath.log10(vocabulary.size() + 1)) * 2 / 3 + random.nextInt(5);
@@ -59,7 +64,14 @@ public final class ListingGenerator {
             }
             vocabulary.add(word.toString());
         }
-        return vocabulary.toArray(String[]::new);
+        ByteBuffer slots = ByteBuffer.allocate((WORD_COUNT + 1) * WORD_SLOT_BYTES);
+        int rank = 0;
+        for (String word : vocabulary) {
+            slots.position(rank++ * WORD_SLOT_BYTES)
+                    .put((byte) (word.length() + 1))
+                    .put((word + " ").getBytes(StandardCharsets.ISO_8859_1));
+        }
+        return slots.array();
     }
 
     public long getSeed() {
@@ -117,15 +129,21 @@ public final class ListingGenerator {
         return createText(random, category, random.nextInt(5, 11));
     }
 
+    /** Draws all ranks first and then copies whole slots, so that the cache misses of different words overlap. */
     private String createText(SplittableRandom random, int category, int wordCount) {
-        StringBuilder text = new StringBuilder(wordCount * 9);
+        int[] ranks = new int[wordCount];
         for (int index = 0; index < wordCount; index++) {
             int rank = wordSampler.sampleRank(random);
-            if (random.nextInt(100) < CATEGORY_WORD_PERCENT) {
-                rank = (int) (((category + 1L) * CATEGORY_WORD_OFFSET + rank * CATEGORY_WORD_STRIDE) % WORD_COUNT);
-            }
-            text.append(words[rank]).append(' ');
+            int categoryRank =
+                    (int) (((category + 1L) * CATEGORY_WORD_OFFSET + rank * CATEGORY_WORD_STRIDE) % WORD_COUNT);
+            ranks[index] = random.nextInt(100) < CATEGORY_WORD_PERCENT ? categoryRank : rank;
         }
-        return text.substring(0, text.length() - 1);
+        byte[] text = new byte[wordCount * WORD_SLOT_BYTES];
+        int length = 0;
+        for (int rank : ranks) {
+            System.arraycopy(vocabulary, rank * WORD_SLOT_BYTES + 1, text, length, WORD_SLOT_BYTES);
+            length += vocabulary[rank * WORD_SLOT_BYTES];
+        }
+        return new String(text, 0, length - 1, StandardCharsets.ISO_8859_1);
     }
 }

@@ -2,12 +2,14 @@ package dev.tidemark.rig.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Units;
 import dev.tidemark.rig.bench.FakeCluster.Defect;
 import dev.tidemark.rig.workload.ParallelTasks;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +63,20 @@ class BenchmarkTest {
             assertThatThrownBy(() -> runBench(cluster, "")).hasMessageContaining("--replace-index");
             assertThatThrownBy(() -> runBench(cluster, "--skip-load")).hasMessageContaining("--state");
             assertThat(listFailedChecks(runBench(cluster, "--skip-load --traffic-seed 2 " + stateFlag)))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void savesItsStateWhenInterrupted() throws Exception {
+        try (FakeCluster cluster = new FakeCluster(Defect.NONE)) {
+            String stateFlag = "--state " + directory.resolve("state");
+            FutureTask<JsonNode> run = new FutureTask<>(() -> runBench(cluster, stateFlag + " --duration 10m"));
+            Thread thread = Thread.ofPlatform().start(run);
+            await().atMost(Duration.ofMinutes(1)).until(() -> cluster.savedCount.get() > 400);
+            thread.interrupt();
+            assertThatThrownBy(run::get).hasCauseInstanceOf(InterruptedIOException.class);
+            assertThat(listFailedChecks(runBench(cluster, "--skip-load " + stateFlag)))
                     .isEmpty();
         }
     }

@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -51,6 +52,7 @@ final class FakeCluster implements AutoCloseable {
     private boolean indexExists;
     private boolean updated;
     private long seqNo;
+    final AtomicLong savedCount = new AtomicLong();
     private long writeCount;
     private long readCount;
 
@@ -158,7 +160,7 @@ final class FakeCluster implements AutoCloseable {
         };
         int version = previous == null ? 1 : previous.version() + 1;
         documents.put(id, new Document(source, version));
-        seqNo++;
+        seqNo = savedCount.incrementAndGet();
         return defect == Defect.UNKNOWN_OUTCOMES && writeCount % 10 == 5
                 ? result.put("status", 503)
                 : result.put("status", 200).put("_seq_no", seqNo).put("_version", version);

@@ -91,6 +91,14 @@ class LagAnalysisTest {
     }
 
     @Test
+    void findsTheLongestTimeWithoutAnAcknowledgement() {
+        addWrite(Write.Kind.EDIT, 1, 1_000, 1_100);
+        addWrite(Write.Kind.EDIT, 2, 1_200, 2_601);
+        assertThat(history.findMaxGapMillis(Duration.ofSeconds(1), Duration.ofSeconds(3)))
+                .isEqualTo(1_500);
+    }
+
+    @Test
     void interpolatesClockDrift() {
         assertThat(clock.getDriftNanos(500, new ClockSample(1_000, 107, 0))).isEqualTo(50);
     }
