@@ -66,7 +66,9 @@ abstract class LogCursor<T> {
                 onReadDone.run();
             });
         }
-        flushBuffer(sender);
+        if (atHole || sender.isPartialFrameDue()) {
+            flushBuffer(sender);
+        }
         if (afterSeqNo >= log.getHeadSeqNo()) {
             sender.endBacklog();
         }

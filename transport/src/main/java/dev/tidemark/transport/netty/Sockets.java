@@ -14,11 +14,19 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Selects Netty's epoll transport where it is available, and NIO elsewhere. */
 public final class Sockets {
     private static final long MAX_KERNEL_UNSENT_BYTES = 128 << 10;
+
+    static {
+        // By default Netty records a stack trace for one buffer in 128, which takes 2% of a gateway's CPU time.
+        if (System.getProperty("io.netty.leakDetection.level") == null) {
+            ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        }
+    }
 
     private Sockets() {}
 
