@@ -9,6 +9,7 @@ import dev.tidemark.home.consensus.RaftReplicatedLog;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.LeaderService;
+import dev.tidemark.home.leader.LeaderWarmUp;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
@@ -95,6 +96,7 @@ public final class HomeRole implements AutoCloseable {
         RocksLibrary.loadLibrary(directory.resolve("native"));
         HomeRole role = new HomeRole(context, directory);
         role.log.complete(RaftReplicatedLog.start(context, directory.resolve(RAFT_DIRECTORY), role.stateMachine));
+        var _ = LeaderWarmUp.startWarmUp(context.getTopology());
         return role;
     }
 

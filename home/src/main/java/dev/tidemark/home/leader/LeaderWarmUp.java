@@ -1,0 +1,123 @@
+package dev.tidemark.home.leader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResponse;
+import dev.tidemark.home.consensus.ReplicatedLog;
+import dev.tidemark.home.flow.CommitTimeline;
+import dev.tidemark.home.sequencer.LeaderTerm;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentKey;
+import dev.tidemark.home.store.DocumentReader;
+import dev.tidemark.home.store.DocumentState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs writes through a private leader that stores and sends nothing. A follower never runs that code, so its first term
+ * would load it while every client waits.
+ */
+public final class LeaderWarmUp {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderWarmUp.class);
+    private static final String INDEX_NAME = "warm-up";
+    private static final int DOCUMENT_COUNT = 150;
+    private static final String DEFINITION = """
+            {"settings": {"number_of_shards": 1, "number_of_replicas": 0},
+             "mappings": {"properties": {"text": {"type": "text"}, "keyword": {"type": "keyword"},
+               "number": {"type": "long"}, "date": {"type": "date"}, "point": {"type": "geo_point"}}}}""";
+    private static final String SOURCE = """
+            {"text": "warm up", "keyword": "k", "number": 1, "date": "2020-01-01T00:00:00Z", "point": {"lat": 1, "lon": 2}}""";
+
+    private LeaderWarmUp() {}
+
+    /** Starts the writes on a thread of their own, and returns their response. A failure is logged. */
+    public static CompletableFuture<WriteResponse> startWarmUp(Topology topology) {
+        ThreadEventLoop loop = new ThreadEventLoop("home-warm-up", 1);
+        return CompletableFuture.supplyAsync(() -> runWrites(loop, topology), loop)
+                .thenCompose(Function.identity())
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        LOG.warn("the warm-up of the write path has failed: {}", failure.toString());
+                    }
+                    loop.execute(loop::close);
+                });
+    }
+
+    private static CompletableFuture<WriteResponse> runWrites(ThreadEventLoop loop, Topology topology) {
+        Leader leader = new Leader(
+                new LeaderTerm(new DiscardingLog(), 1, 1, Settings.DEFAULTS, loop, loop, 1),
+                AppliedState.createEmpty(topology),
+                new EmptyStore(),
+                new CommitTimeline(loop.getNanoTime()));
+        return leader.getCatalogService()
+                .createIndex(new CreateIndexRequest(INDEX_NAME, DEFINITION.getBytes(UTF_8)))
+                .thenCompose(
+                        _ -> leader.getSequencer().executeWrites(recodeMessage(createRequest(), WriteRequest.class)))
+                .thenApply(response -> recodeMessage(response, WriteResponse.class));
+    }
+
+    private static WriteRequest createRequest() {
+        List<WriteOperation> operations = new ArrayList<>();
+        for (int i = 0; i < DOCUMENT_COUNT; i++) {
+            operations.add(createOperation(WriteOperation.Type.INDEX, i, SOURCE));
+            operations.add(createOperation(WriteOperation.Type.UPDATE, i, "{\"doc\": {\"number\": 2}}"));
+            operations.add(createOperation(WriteOperation.Type.DELETE, i, ""));
+        }
+        return new WriteRequest(operations);
+    }
+
+    private static WriteOperation createOperation(WriteOperation.Type type, int id, String body) {
+        return new WriteOperation(type, INDEX_NAME, Integer.toString(id), body.getBytes(UTF_8), null);
+    }
+
+    private static <T> T recodeMessage(T message, Class<T> type) {
+        return Json.BINARY_MAPPER.readValue(Json.BINARY_MAPPER.writeValueAsBytes(message), type);
+    }
+
+    private static final class EmptyStore implements DocumentReader {
+        @Override
+        public long getReadableSeqNo() {
+            return 0;
+        }
+
+        @Override
+        public DocumentState readDocument(DocumentKey key, boolean withSource) {
+            return DocumentState.ABSENT;
+        }
+    }
+
+    private static final class DiscardingLog implements ReplicatedLog {
+        @Override
+        public CompletableFuture<Long> append(long term, byte[] payload) {
+            return CompletableFuture.completedFuture(0L);
+        }
+
+        @Override
+        public Optional<String> findLeader() {
+            return Optional.empty();
+        }
+
+        @Override
+        public boolean isRecovered() {
+            return true;
+        }
+
+        @Override
+        public void rejoinAsEmpty(String reason) {}
+
+        @Override
+        public void close() {}
+    }
+}
