@@ -113,3 +113,9 @@ Two changes are **less strict**, because the behaviour that they describe was ch
   behaves as before.
 - `CatchUpLimitTest`, formerly `SlowCopyLimitTest`, bounds a slow second copy's backlog at 120 s, not 25, since the limit now
   starts at 60 s (`flow-control.md`). Its assertions on the write rate are unchanged.
+
+## `RecoveryTest.flippedByteIsFoundAndHealedFromThePeer`
+
+It damaged the `.dvd` files of a commit. Since recent documents are buffered, its small shard has none, so it damaged nothing
+and waited for a failure in vain. It now runs twice with the same assertions: once it damages the buffered records, and once
+the `.dvd` files after a rebuild has written them.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each way of restoring a replica uses the cheapest source, and keeps the read point available. */
 class RecoveryTest {
@@ -193,14 +194,21 @@ class RecoveryTest {
         assertThat(getTargetStatus("b").unindexedDocumentError()).containsPattern("document \\[id\\d+\\]");
     }
 
-    @Test
-    void flippedByteIsFoundAndHealedFromThePeer() throws IOException {
+    /** A small shard has Lucene files only after a backfill or a flush, and before that only its buffered records. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flippedByteIsFoundAndHealedFromThePeer(boolean rebuilt) throws IOException {
+        if (rebuilt) {
+            region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "keyword");
+            region.awaitConvergence();
+        }
         region.writing = false;
         region.simulation.runFor(Duration.ofSeconds(3));
         SimulatedRegion.NodeProcess process = region.processes.get("a");
+        double copiedBytes = process.metrics().copiedBytes().count();
         process.storage().faulty = true;
         for (Path file : process.storage().listCommitFiles()) {
-            if (file.toString().endsWith(".dvd")) {
+            if (file.toString().endsWith(".dvd") || (!rebuilt && file.endsWith("buffered.records"))) {
                 try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
                     channel.write(ByteBuffer.wrap(new byte[] {0x55, 0x56}), channel.size() / 2);
                 }
@@ -209,7 +217,7 @@ class RecoveryTest {
         region.awaitCondition(
                 "failure", () -> process.metrics().replicaFailures().count() > 0);
         region.awaitConvergence();
-        assertThat(process.metrics().copiedBytes().count()).isPositive();
+        assertThat(process.metrics().copiedBytes().count()).isGreaterThan(copiedBytes);
     }
 
     @Test
