@@ -125,9 +125,9 @@ public final class JsonObjectReader {
     }
 
     public List<String> listUnreadKeys() {
-        return object.propertyNames().stream()
-                .filter(key -> !readKeys.contains(key))
-                .toList();
+        List<String> keys = new ArrayList<>(object.propertyNames());
+        keys.removeIf(readKeys::contains);
+        return keys;
     }
 
     /** Returns the one key that was not read, which is the caller's {@code meaning}, such as a field name. */

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.gateway.http.LineCursor;
 import dev.tidemark.gateway.search.DocumentLookup.Item;
@@ -27,13 +28,19 @@ final class ReadRequests {
         ObjectNode body = ReadParameters.parseBody(bytes, 0, bytes.length);
         parameters.mergeIntoSearchBody(body);
         parameters.readNeutralParameters();
-        Search search = createSearch(indexName, body, Shape.SEARCH, parameters);
+        Search search = createSearch(
+                indexName, body, urlParameters.isEmpty() && !body.isEmpty() ? bytes : null, Shape.SEARCH, parameters);
         parameters.reader.rejectUnreadKeys();
         return search;
     }
 
+    /** {@code json} is the text of {@code body}, if no parameter has changed that or will. */
     private static Search createSearch(
-            @Nullable String indexName, ObjectNode body, Shape shape, ReadParameters parameters) {
+            @Nullable String indexName,
+            ObjectNode body,
+            byte @Nullable [] json,
+            Shape shape,
+            ReadParameters parameters) {
         boolean totalAsInteger = parameters.getFlag("rest_total_hits_as_int");
         if (totalAsInteger && !body.has("track_total_hits")) {
             body.put("track_total_hits", true);
@@ -41,6 +48,7 @@ final class ReadRequests {
         return new Search(
                 ReadParameters.requireSingleIndex(indexName),
                 body,
+                json == null ? Json.MAPPER.writeValueAsBytes(body) : json,
                 shape,
                 parameters.getFlag("typed_keys"),
                 totalAsInteger);
@@ -54,9 +62,11 @@ final class ReadRequests {
         JsonObjectReader reader = new JsonObjectReader(body, "count", "parsing_exception");
         reader.findNode("query");
         reader.rejectUnreadKeys();
+        body.put("size", 0).put("track_total_hits", true);
         return new Search(
                 ReadParameters.requireSingleIndex(indexName),
-                body.put("size", 0).put("track_total_hits", true),
+                body,
+                Json.MAPPER.writeValueAsBytes(body),
                 Shape.COUNT,
                 false,
                 false);
@@ -75,8 +85,8 @@ final class ReadRequests {
             if (header == null) {
                 header = new ReadParameters(line);
             } else {
-                searches.add(
-                        createSearch(parseHeader(header, defaultIndex), line, Shape.MULTI_SEARCH_ITEM, parameters));
+                searches.add(createSearch(
+                        parseHeader(header, defaultIndex), line, null, Shape.MULTI_SEARCH_ITEM, parameters));
                 header = null;
                 checkItemCount(searches, MAX_SEARCH_COUNT, "searches");
             }

@@ -1,7 +1,6 @@
 package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
@@ -32,8 +31,11 @@ final class SearchOperation {
         COUNT
     }
 
-    /** A search as the client sent it, with the URL parameters merged into {@code body}. */
-    record Search(String indexName, ObjectNode body, Shape shape, boolean typedKeys, boolean totalAsInteger) {}
+    /** A search as the client sent it, with the URL parameters merged into {@code body}, of which {@code json} is the text. */
+    record Search(
+            String indexName, ObjectNode body, byte[] json, Shape shape, boolean typedKeys, boolean totalAsInteger) {}
+
+    private record Hit(byte[] key, byte[] json) {}
 
     private record MergedResult(
             long hitCount,
@@ -74,7 +76,7 @@ final class SearchOperation {
         if (exhaustive) {
             task.countRepeat();
         }
-        byte[] body = Json.MAPPER.writeValueAsBytes(search.body());
+
         return session.scatter(
                         shards,
                         nodeShards -> new ShardSearchRequest(
@@ -82,7 +84,7 @@ final class SearchOperation {
                                 session.getWatermark(),
                                 search.indexName(),
                                 nodeShards,
-                                body,
+                                search.json(),
                                 task.getNowMillis(),
                                 exhaustive))
                 .thenCompose(responses -> {
@@ -104,12 +106,15 @@ final class SearchOperation {
         long hitCount = 0;
         boolean hitCountExact = true;
         float maxScore = Float.NaN;
-        List<ShardSearchResponse.Hit> candidates = new ArrayList<>();
+        List<Hit> candidates = new ArrayList<>();
         for (ShardSearchResponse response : responses) {
             hitCount += response.hitCount();
             hitCountExact &= response.hitCountExact();
             maxScore = Float.isNaN(maxScore) || response.maxScore() > maxScore ? response.maxScore() : maxScore;
-            candidates.addAll(response.hits());
+            for (int i = 0; i < response.hitKeys().size(); i++) {
+                candidates.add(
+                        new Hit(response.hitKeys().get(i), response.hitJsons().get(i)));
+            }
         }
         if (!hitCountExact && hitCount <= definition.hitCountLimit()) {
             return null;
@@ -118,7 +123,7 @@ final class SearchOperation {
         List<byte[]> hits = new ArrayList<>();
         for (int i = definition.from(); i < Math.min(candidates.size(), definition.from() + definition.size()); i++) {
             byte[] json = candidates.get(i).json();
-            if (json == null) {
+            if (json.length == 0) {
                 return null;
             }
             hits.add(json);

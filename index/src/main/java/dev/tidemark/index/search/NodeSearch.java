@@ -6,7 +6,6 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.ShardView;
-import dev.tidemark.index.search.ShardSearchResponse.Hit;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
 import dev.tidemark.index.search.query.Conjunction;
 import dev.tidemark.index.search.query.QueryParser;
@@ -36,6 +35,8 @@ final class NodeSearch {
 
     /** A competitive filter costs a new weight and a points traversal, so it is built only after this many hits. */
     private static final int HITS_PER_NARROWING = 4096;
+
+    private static final byte[] OMITTED_HIT = new byte[0];
 
     private final ShardSearchRequest request;
     private final SearchLimits limits;
@@ -107,11 +108,15 @@ final class NodeSearch {
         if (!collected) {
             collectHits(hitQuery, hits);
         }
+        List<Candidate> candidates = hits.listCandidates();
+        List<byte[]> keys = new ArrayList<>(candidates.size());
+        candidates.forEach(candidate -> keys.add(order.encodeKey(candidate.values())));
         return new ShardSearchResponse(
                 counted ? aggregations.getHitCount() : hits.getHitCount(),
                 counted || !hits.isCountComplete(),
                 hits.getMaxScore(),
-                renderHits(hits.listCandidates(), order),
+                keys,
+                renderHits(candidates, order),
                 aggregations.exportPartials(share == 1, request.exhaustive()));
     }
 
@@ -210,19 +215,19 @@ final class NodeSearch {
         });
     }
 
-    private List<Hit> renderHits(List<Candidate> candidates, HitOrder order) {
+    private List<byte[]> renderHits(List<Candidate> candidates, HitOrder order) {
         long firstRendered = estimateShare(search.from(), -SHARE_MARGIN);
         long renderedEnd = estimateShare((long) search.from() + search.size(), SHARE_MARGIN);
-        List<Hit> hits = new ArrayList<>(candidates.size());
+        List<byte[]> hits = new ArrayList<>(candidates.size());
         try (HitRenderer renderer = new HitRenderer(request.indexName(), search.hitFields(), order, segments)) {
             for (Candidate candidate : candidates) {
-                byte[] json = null;
+                byte[] json = OMITTED_HIT;
                 if (hits.size() >= firstRendered && hits.size() < renderedEnd) {
                     json = renderer.renderHit(candidate);
                     fetchBudget.addBytes(json.length);
                     deadline.throwIfExpired();
                 }
-                hits.add(new Hit(order.encodeKey(candidate.values()), json));
+                hits.add(json);
             }
         }
         return hits;

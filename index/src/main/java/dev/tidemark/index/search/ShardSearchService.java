@@ -15,8 +15,8 @@ import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,10 +24,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.apache.lucene.search.IndexSearcher;
@@ -43,7 +41,7 @@ public final class ShardSearchService implements AutoCloseable {
     private final ShardViews shardViews;
     private final SearchLimits limits;
     private final Semaphore largeFetchPermits;
-    private final ThreadPoolExecutor pool;
+    private final SearchWorkers workers;
     private final ExecutorService cacheBuilder = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("search-cache").daemon().factory());
     private final SegmentCache cache;
@@ -61,13 +59,8 @@ public final class ShardSearchService implements AutoCloseable {
         int configuredCount = context.settings().get(SearchSettings.THREAD_COUNT);
         int threadCount =
                 configuredCount > 0 ? configuredCount : Runtime.getRuntime().availableProcessors();
-        pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(context.settings().get(SearchSettings.QUEUE_SIZE)),
-                Thread.ofPlatform().name("search-", 0).daemon().factory());
+        workers = new SearchWorkers(
+                context.loop(), threadCount, context.settings().get(SearchSettings.QUEUE_SIZE));
         cache = new SegmentCache(
                 (long) (Runtime.getRuntime().maxMemory() * context.settings().get(SearchSettings.CACHE_RATIO)),
                 cacheBuilder,
@@ -76,7 +69,7 @@ public final class ShardSearchService implements AutoCloseable {
                 .register(context.metrics());
         executionTimer = context.metrics().timer("tidemark.search.execution");
         rejectionCounter = context.metrics().counter("tidemark.search.rejected");
-        Gauge.builder("tidemark.search.queue.size", pool.getQueue(), Collection::size)
+        Gauge.builder("tidemark.search.queue.size", workers, SearchWorkers::getQueueSize)
                 .register(context.metrics());
     }
 
@@ -89,9 +82,12 @@ public final class ShardSearchService implements AutoCloseable {
         return service;
     }
 
-    /** Returns the pool on which searches run. */
+    /** Returns an executor whose tasks queue with the searches. */
     public Executor getExecutor() {
-        return pool;
+        return task -> workers.submitRead(() -> {
+            task.run();
+            return task;
+        });
     }
 
     /** Executes {@code request} on the calling thread, serializes the response, and discards it. */
@@ -178,7 +174,7 @@ public final class ShardSearchService implements AutoCloseable {
                                 "tick_not_held_exception",
                                 "shard [" + shard + "] has no reader at seq_no " + watermark)));
             }
-            return CompletableFuture.supplyAsync(() -> executeRead(views, read), pool);
+            return workers.submitRead(() -> executeRead(views, read));
         } catch (ApiException e) {
             views.forEach(ShardView::close);
             return CompletableFuture.failedFuture(e);
@@ -186,7 +182,7 @@ public final class ShardSearchService implements AutoCloseable {
             views.forEach(ShardView::close);
             rejectionCounter.increment();
             return CompletableFuture.failedFuture(
-                    pool.isShutdown()
+                    workers.isClosed()
                             ? ApiException.unavailable("node [" + context.node().name() + "] is shutting down")
                             : ApiException.rejected("the search queue of node ["
                                     + context.node().name() + "] is at [search.queue_size]"));
@@ -216,9 +212,9 @@ public final class ShardSearchService implements AutoCloseable {
     /** Lets queued reads finish, so that each releases its views. Lucene's readers must not be interrupted. */
     @Override
     public void close() {
-        pool.shutdown();
+
         try {
-            if (!pool.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+            if (!workers.close(Duration.ofSeconds(CLOSE_TIMEOUT_SECONDS))) {
                 activeSearches.forEach(search -> search.deadline().cancel());
             } else {
                 // Each build releases its segment, and no search is left to submit another.

@@ -237,7 +237,7 @@ class SegmentCacheTest {
             return List.of(
                             response.hitCountExact() ? response.hitCount() : -1,
                             response.maxScore(),
-                            Json.MAPPER.writeValueAsString(response.hits()),
+                            Json.MAPPER.writeValueAsString(List.of(response.hitKeys(), response.hitJsons())),
                             response.aggregates().stream()
                                     .map(aggregate -> List.of(
                                             aggregate.omittedDocCount(),
