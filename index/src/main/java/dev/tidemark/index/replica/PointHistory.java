@@ -6,8 +6,11 @@ import java.util.ArrayDeque;
 
 /** The recent values of the published point. Confined to the event loop. */
 final class PointHistory {
-    /** A read that took a point has this long to reach the replicas after the point has moved on. */
-    private static final Duration READ_GRACE_PERIOD = Duration.ofMillis(500);
+    /**
+     * A read that took a point has this long to reach the replicas after the point has moved on. A gateway retries for
+     * as long, so a shorter period would let a slow gateway miss on every attempt.
+     */
+    private static final Duration READ_GRACE_PERIOD = Duration.ofSeconds(2);
 
     private record ReplacedPoint(long seqNo, long replacedNanos) {}
 
