@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.index.IndexSettings;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.rig.client.Credentials;
@@ -56,13 +57,13 @@ final class DemoCommand implements Callable<Integer> {
             names = "--listings",
             paramLabel = "N",
             description = "Listings to load (default on this machine: ${DEFAULT-VALUE}).")
-    int listingCount = Math.min(2_500 * CORE_COUNT, 100_000);
+    int listingCount = LocalCluster.IS_SMALL_MACHINE ? 1_000 * CORE_COUNT : Math.min(2_500 * CORE_COUNT, 100_000);
 
     @Option(
             names = "--write-rate",
             paramLabel = "N",
             description = "Writes per second (default on this machine: ${DEFAULT-VALUE}).")
-    int writeRate = Math.min(25 * CORE_COUNT, 2_000);
+    int writeRate = LocalCluster.IS_SMALL_MACHINE ? 15 * CORE_COUNT : Math.min(25 * CORE_COUNT, 2_000);
 
     @Option(
             names = "--search-rate",
@@ -115,13 +116,19 @@ final class DemoCommand implements Callable<Integer> {
     private void runCluster(Path directory, LiveDisplay display) throws IOException, InterruptedException {
         long memoryBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        LocalClusterSpec clusterSpec = LocalClusterSpec.builder()
+        LocalClusterSpec.Builder clusterSpec = LocalClusterSpec.builder()
                 .heap(memoryBytes >= 40L << 30 ? "1g" : "512m")
                 .setting(CoreSettings.STALE_AFTER.key(), DemoScenario.STALE_AFTER.toSeconds() + "s")
-                .stopsWithParent(true)
-                .build();
+                .stopsWithParent(true);
+        if (LocalCluster.IS_SMALL_MACHINE) {
+            // At a low write rate, the CPU time is that of the JVMs' start, the ticks and the commits.
+            clusterSpec
+                    .sharesProcess(true)
+                    .setting(CoreSettings.TICK_INTERVAL.key(), "250ms")
+                    .setting(IndexSettings.COMMIT_INTERVAL.key(), "30s");
+        }
         display.printMessage("Starting five regions in " + directory + " ...");
-        LocalCluster cluster = LocalCluster.start(directory, clusterSpec);
+        LocalCluster cluster = LocalCluster.start(directory, clusterSpec.build());
         try (RestClient client = new RestClient(1, Credentials.NONE)) {
             runTraffic(cluster, client, display);
         } finally {

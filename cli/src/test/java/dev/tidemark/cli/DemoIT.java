@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.rig.local.LocalCluster;
 import static dev.tidemark.cli.TestCluster.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,9 @@ import org.junit.jupiter.api.Test;
 /** Runs {@code bin/tidemark demo} as a user does. */
 class DemoIT {
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(6);
+
+    /** The WAN emulator and 15 nodes, of which 12 share a process on a small machine. */
+    private static final int PROCESS_COUNT = LocalCluster.IS_SMALL_MACHINE ? 5 : 16;
 
     private Path temporaryDirectory;
     private Path outputFile;
@@ -52,7 +56,7 @@ class DemoIT {
         List<ProcessHandle> nodes = demo.descendants().toList();
         demo.destroy();
         assertThat(demo.waitFor(STEP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
-        assertThat(nodes).hasSizeGreaterThan(15).noneMatch(DemoIT::isRunning);
+        assertThat(nodes).hasSizeGreaterThanOrEqualTo(PROCESS_COUNT).noneMatch(DemoIT::isRunning);
         assertThat(temporaryDirectory).isEmptyDirectory();
     }
 
@@ -61,7 +65,7 @@ class DemoIT {
         awaitOutput("Loading");
         List<ProcessHandle> nodes = demo.descendants().toList();
         demo.destroyForcibly();
-        assertThat(nodes).hasSizeGreaterThan(15);
+        assertThat(nodes).hasSizeGreaterThanOrEqualTo(PROCESS_COUNT);
         waitFor("the end of the nodes").until(() -> nodes.stream().noneMatch(DemoIT::isRunning));
     }
 

@@ -29,7 +29,7 @@ final class TestCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     /** The promised limit on lag. On four cores or fewer, a local cluster runs its timers five times slower. */
-    static final Duration MAX_LAG = Duration.ofSeconds(Runtime.getRuntime().availableProcessors() > 4 ? 3 : 15);
+    static final Duration MAX_LAG = Duration.ofSeconds(LocalCluster.IS_SMALL_MACHINE ? 15 : 3);
 
     private final LocalCluster processes;
     private final RestClient client;

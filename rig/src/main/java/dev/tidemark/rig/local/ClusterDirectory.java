@@ -47,7 +47,7 @@ record ClusterDirectory(Path root) {
         State withNodes(Topology newTopology, WanSpec newWan) {
             Map<String, Long> newPids = new LinkedHashMap<>(pids);
             newPids.keySet()
-                    .removeIf(name -> !name.equals(WanProcess.NAME)
+                    .removeIf(name -> topology.findNode(name).isPresent()
                             && newTopology.findNode(name).isEmpty());
             return new State(formatVersion, clusterId, initialTopology, newTopology, newWan, javaOptions, newPids);
         }

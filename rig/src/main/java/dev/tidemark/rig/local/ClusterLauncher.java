@@ -3,6 +3,8 @@ package dev.tidemark.rig.local;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.ConsensusSettings;
 import dev.tidemark.rig.local.ClusterDirectory.State;
 import dev.tidemark.rig.setup.CredentialIssuer;
@@ -20,13 +22,15 @@ import java.util.UUID;
 
 /** Writes the configuration of a local cluster and starts its processes. The caller holds the directory's lock. */
 final class ClusterLauncher {
+    /** The process of the nodes that share one. It is not a valid node name. */
+    static final String SHARED_PROCESS_NAME = "shared+nodes";
+
+    private static final String SHARED_MAIN_CLASS = "dev.tidemark.cli.NodeProcess";
+    private static final String SHARED_HEAP = "3g";
     private static final String NODE_MAIN_CLASS = "dev.tidemark.cli.Tidemark";
     private static final Duration EMULATOR_START_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_EMULATOR_ATTEMPTS = 3;
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-
-    /** On this many cores or fewer, the processes mostly wait for each other's CPU time. */
-    private static final int SMALL_MACHINE_CORE_COUNT = 4;
 
     private static final List<String> COMMON_JAVA_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -76,7 +80,7 @@ final class ClusterLauncher {
                 ClusterProcess emulator = launchEmulator(directory, spec);
                 if (emulator.isRunning()) {
                     writeConfig(directory, new ClusterConfig(clusterId, state.topology(), createSettings(spec)));
-                    state.topology().nodes().forEach(node -> launchNode(directory, node.name()));
+                    launchNodes(directory, spec, state.topology());
                     return;
                 }
                 failure = "the WAN emulator did not start. " + emulator.describeLog();
@@ -98,6 +102,27 @@ final class ClusterLauncher {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write the certificates in " + directory.root() + ": " + e, e);
         }
+    }
+
+    private static void launchNodes(ClusterDirectory directory, LocalClusterSpec spec, Topology topology) {
+        List<String> sharedNodes = new ArrayList<>();
+        for (NodeSpec node : topology.nodes()) {
+            if (spec.sharesProcess() && !node.region().equals(spec.listRegions().getLast())) {
+                sharedNodes.add(node.name());
+            } else {
+                launchNode(directory, node.name());
+            }
+        }
+        if (sharedNodes.isEmpty()) {
+            return;
+        }
+        if (directory.isSecure()) {
+            issueCredentials(directory, directory.readState().clusterId(), sharedNodes);
+        }
+        List<String> arguments = new ArrayList<>(directory.readState().javaOptions());
+        arguments.addAll(List.of("-Xms" + SHARED_HEAP, "-Xmx" + SHARED_HEAP, SHARED_MAIN_CLASS, directory.getConfigFile().toString()));
+        sharedNodes.forEach(name -> arguments.addAll(List.of(name, directory.getDataDirectory(name).toString())));
+        launchProcess(directory, SHARED_PROCESS_NAME, arguments);
     }
 
     static ClusterProcess launchNode(ClusterDirectory directory, String name) {
@@ -147,8 +172,8 @@ final class ClusterLauncher {
         options.addAll(List.of("-Xmx" + spec.heap(), "-XX:+UseCompactObjectHeaders"));
         // The optimizing compiler of 15 JVMs would take a small machine's CPU for minutes.
         options.addAll(
-                CORE_COUNT <= SMALL_MACHINE_CORE_COUNT
-                        ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+                LocalCluster.IS_SMALL_MACHINE
+                        ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:MetaspaceSize=256m")
                         : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30", "--add-modules=jdk.incubator.vector"));
         String userOptions =
                 System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
@@ -160,7 +185,7 @@ final class ClusterLauncher {
 
     private static Settings createSettings(LocalClusterSpec spec) {
         Map<String, String> values = new TreeMap<>();
-        if (CORE_COUNT <= SMALL_MACHINE_CORE_COUNT) {
+        if (LocalCluster.IS_SMALL_MACHINE) {
             // At the default intervals, 15 idle nodes alone would saturate two cores.
             values.put(CoreSettings.TIMER_SCALE.key(), "5");
             values.put(ConsensusSettings.ELECTION_TIMEOUT.key(), "1s");

@@ -19,6 +19,7 @@ import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +35,9 @@ import org.apache.lucene.util.IOUtils;
  * its directory, so any number of processes can control it. Thread-safe.
  */
 public final class LocalCluster implements AutoCloseable {
+    /** On four cores or fewer, the processes mostly wait for each other's CPU time. */
+    public static final boolean IS_SMALL_MACHINE = Runtime.getRuntime().availableProcessors() <= 4;
+
     private static final Duration START_TIMEOUT = Duration.ofMinutes(4);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
@@ -257,9 +261,15 @@ public final class LocalCluster implements AutoCloseable {
             if (!green) {
                 throw new IllegalStateException(
                         "gateway [" + node.name() + "] is not green after " + timeout.toSeconds() + " s: "
-                                + problem.get() + "\n" + getProcess(node.name()).describeLog());
+                                + problem.get() + "\n" + describeLog(node.name()));
             }
         }
+    }
+
+    private String describeLog(String node) {
+        Path logFile = getLogFile(node);
+        return ClusterProcess.describeLog(
+                Files.exists(logFile) ? logFile : getLogFile(ClusterLauncher.SHARED_PROCESS_NAME));
     }
 
     /** Stops every process, and keeps the data and the logs. */
@@ -331,6 +341,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private ClusterProcess getProcess(String node) {
+        if (getTopology().findNode(node).isPresent() && !getEndpoints().nodes().containsKey(node)) {
+            throw new IllegalArgumentException("node [" + node + "] has no process of its own; these nodes do: "
+                    + getEndpoints().nodes().keySet());
+        }
         getEndpoints().getNode(node);
         return createProcess(directory.readState(), node);
     }

@@ -12,6 +12,8 @@ import java.util.TreeMap;
  * The shape of a cluster on one machine.
  *
  * @param separateRoles whether each process has one role. Otherwise a region's first three processes have several.
+ * @param sharesProcess whether the nodes of all regions but the last run in one JVM, which takes several times less
+ *     CPU time than one for each. Those nodes cannot be killed or paused.
  * @param bitsPerSecond the cap of each direction of each link; 0 means no cap
  * @param heap the maximum heap of each node, such as {@code 1g}
  * @param stopsWithParent whether the cluster stops when the process that started it ends, however it ends
@@ -21,6 +23,7 @@ public record LocalClusterSpec(
         int logNodeCount,
         int indexNodeCount,
         boolean separateRoles,
+        boolean sharesProcess,
         Duration minRoundTrip,
         Duration maxRoundTrip,
         long bitsPerSecond,
@@ -77,6 +80,7 @@ public record LocalClusterSpec(
         private int logNodeCount = 3;
         private int indexNodeCount;
         private boolean separateRoles;
+        private boolean sharesProcess;
         private Duration minRoundTrip = Duration.ofMillis(80);
         private Duration maxRoundTrip = Duration.ofMillis(250);
         private long bitsPerSecond = Units.parseBitsPerSecond("200mbit");
@@ -108,6 +112,11 @@ public record LocalClusterSpec(
 
         public Builder separateRoles(boolean separate) {
             separateRoles = separate;
+            return this;
+        }
+
+        public Builder sharesProcess(boolean shares) {
+            sharesProcess = shares;
             return this;
         }
 
@@ -149,6 +158,7 @@ public record LocalClusterSpec(
                     logNodeCount,
                     indexNodeCount == 0 ? Math.max(DEFAULT_INDEX_NODE_COUNT, copyCount) : indexNodeCount,
                     separateRoles,
+                    sharesProcess,
                     minRoundTrip,
                     maxRoundTrip,
                     bitsPerSecond,
