@@ -1,8 +1,8 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.index.IndexSettings;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.index.IndexSettings;
 import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.client.RestTarget;

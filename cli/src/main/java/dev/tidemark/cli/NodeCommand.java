@@ -1,19 +1,9 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.core.config.ClusterConfig;
-import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.core.config.RecoveryOverride;
-import dev.tidemark.core.config.Settings;
-import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

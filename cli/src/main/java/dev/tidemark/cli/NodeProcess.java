@@ -8,18 +8,14 @@ import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.Callable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.slf4j.bridge.SLF4JBridgeHandler;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** The life cycle of a JVM that runs nodes: one for {@code tidemark node}, or several for the demo on a small machine. */
 public final class NodeProcess {
@@ -52,9 +48,13 @@ public final class NodeProcess {
         for (Map.Entry<String, Path> entry : directoriesByNode.entrySet()) {
             NodeSpec spec = config.topology()
                     .findNode(entry.getKey())
-                    .orElseThrow(() -> new IllegalArgumentException(configFile + " has no node [" + entry.getKey() + "]; it has "
-                            + config.topology().nodes().stream().map(NodeSpec::name).toList()));
-            Map<String, String> values = new TreeMap<>(SecurityDirectory.resolveSettings(configFile, config, spec).values());
+                    .orElseThrow(() ->
+                            new IllegalArgumentException(configFile + " has no node [" + entry.getKey() + "]; it has "
+                                    + config.topology().nodes().stream()
+                                            .map(NodeSpec::name)
+                                            .toList()));
+            Map<String, String> values = new TreeMap<>(
+                    SecurityDirectory.resolveSettings(configFile, config, spec).values());
             if (forceRecovery) {
                 values.put(RecoveryOverride.FORCE_RECOVERY.key(), "true");
             }

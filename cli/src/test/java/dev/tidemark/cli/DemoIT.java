@@ -1,9 +1,9 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.rig.local.LocalCluster;
 import static dev.tidemark.cli.TestCluster.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.rig.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

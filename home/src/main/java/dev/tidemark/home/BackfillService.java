@@ -16,8 +16,9 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Answers backfill requests from this node's store, leader or not, at low priority on half of the cores. Thread-safe. */
+/** Answers backfill requests from this node's store, leader or not, on at most half of the cores. Thread-safe. */
 final class BackfillService implements AutoCloseable {
     private static final int MAX_QUEUED_REQUEST_COUNT = 256;
 
@@ -30,13 +31,16 @@ final class BackfillService implements AutoCloseable {
         int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
         ThreadFactory threads =
                 Thread.ofPlatform().name("home-backfill-", 0).daemon().factory();
+        ThreadFactory bulkThreads = ThreadPriority.createBulkFactory(threads);
+        AtomicBoolean hasNormalThread = new AtomicBoolean();
         executor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT),
-                ThreadPriority.createBulkFactory(threads));
+                // One thread keeps its normal priority, which guarantees a share on a saturated node (I7).
+                worker -> (hasNormalThread.getAndSet(true) ? bulkThreads : threads).newThread(worker));
         sentDocuments = context.metrics().counter("tidemark.home.backfill.documents");
         context.endpoint().onRequest(BackfillRequest.class, Runnable::run, (_, request) -> submitRequest(request));
     }

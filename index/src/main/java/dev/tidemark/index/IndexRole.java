@@ -148,7 +148,9 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private Executor createBulkExecutor(RoleContext context, int coreCount, LiveDelayMonitor liveDelays) {
         BulkExecutor executor = new BulkExecutor(
                 context.loop(),
-                createPool("index-bulk-", coreCount, ThreadPriority::createBulkFactory),
+                new BulkExecutor.Pools(
+                        createPool("index-bulk-guaranteed-", coreCount, UnaryOperator.identity()),
+                        createPool("index-bulk-", coreCount, ThreadPriority::createBulkFactory)),
                 coreCount,
                 liveDelays,
                 ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 public final class ThreadPriority {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);
 
-    /** Linux weighs nice 9 at 137 and nice 0 at 1024: bulk work keeps just over a tenth of a contended core (I7). */
+    /** Linux weighs nice 9 at 137 and nice 0 at 1024: such a thread gets 13% of the time of each normal one. */
     private static final int BULK_NICE_VALUE = 9;
 
     private static final int PRIO_PROCESS = 0;

@@ -41,6 +41,11 @@ final class BulkCpuController {
         return limitCores;
     }
 
+    /** Returns whether the limit is the guaranteed share, and so includes no time that live work leaves over. */
+    boolean isAtGuarantee() {
+        return limitCores <= guaranteedCores;
+    }
+
     void addSample(Sample sample) {
         boolean delayed = sample.applyDelaySeconds() > APPLY_DELAY_TARGET_SECONDS
                 || sample.searchWaitSeconds() > SEARCH_WAIT_TARGET_SECONDS;

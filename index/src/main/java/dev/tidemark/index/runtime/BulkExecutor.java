@@ -29,8 +29,14 @@ public final class BulkExecutor implements Executor {
         long pollApplyDelayNanos();
     }
 
+    /**
+     * The threads of the tasks. The guaranteed share runs at normal priority: a thread of low priority beside ten
+     * runnable ones gets a hundredth of a core, and meanwhile holds locks for which live work waits.
+     */
+    public record Pools(Executor normalPriority, Executor lowPriority) {}
+
     private final EventLoop loop;
-    private final Executor pool;
+    private final Pools pools;
     private final LiveDelays delays;
     private final LongSupplier threadCpuNanos;
     private final BulkCpuController controller;
@@ -43,9 +49,9 @@ public final class BulkExecutor implements Executor {
     private long intervalCpuNanos;
 
     /** {@code threadCpuNanos} returns the CPU time of the calling thread. */
-    public BulkExecutor(EventLoop loop, Executor pool, int coreCount, LiveDelays delays, LongSupplier threadCpuNanos) {
+    public BulkExecutor(EventLoop loop, Pools pools, int coreCount, LiveDelays delays, LongSupplier threadCpuNanos) {
         this.loop = loop;
-        this.pool = pool;
+        this.pools = pools;
         this.delays = delays;
         this.threadCpuNanos = threadCpuNanos;
         controller = new BulkCpuController(coreCount);
@@ -90,6 +96,7 @@ public final class BulkExecutor implements Executor {
 
     private void startTask(Runnable task) {
         runningCount++;
+        Executor pool = controller.isAtGuarantee() ? pools.normalPriority() : pools.lowPriority();
         pool.execute(() -> {
             long startCpuNanos = threadCpuNanos.getAsLong();
             try {

@@ -24,14 +24,20 @@ class BulkExecutorTest {
     private final Simulation simulation = new Simulation(1);
     private final EventLoop loop = simulation.createLoop();
     private final LiveDelayMonitor monitor = new LiveDelayMonitor(loop, task -> loop.schedule(getSearchWait(), task));
-    private final BulkExecutor executor =
-            new BulkExecutor(loop, task -> loop.schedule(TASK_TIME, task), 8, monitor, this::getCpuNanos);
+    private final BulkExecutor executor = new BulkExecutor(
+            loop,
+            new BulkExecutor.Pools(
+                    task -> loop.schedule(TASK_TIME, task), task -> loop.schedule(getLowPriorityTaskTime(), task)),
+            8,
+            monitor,
+            this::getCpuNanos);
     private long cpuNanos;
     private long tickCpuNanos;
     private double usedCores;
     private double spareCoresForApply = 100;
     private double spareCoresForSearch = 100;
     private boolean serving = true;
+    private int lowPrioritySlowdown = 1;
 
     BulkExecutorTest() {
         List<ChannelClient.Listener> listeners = new ArrayList<>();
@@ -85,6 +91,13 @@ class BulkExecutorTest {
     }
 
     @Test
+    void keepsATenthWhileThreadsOfLowPriorityStarve() {
+        spareCoresForSearch = -1;
+        lowPrioritySlowdown = 100;
+        assertThat(measureUsedCores()).isBetween(0.78, 0.85);
+    }
+
+    @Test
     void ignoresTheDelayOfAShardThatIsBeingBackfilled() {
         spareCoresForApply = -1;
         serving = false;
@@ -103,6 +116,10 @@ class BulkExecutorTest {
             cpuNanos += TASK_TIME.toNanos();
             submitRepeatedly();
         });
+    }
+
+    private Duration getLowPriorityTaskTime() {
+        return TASK_TIME.multipliedBy(lowPrioritySlowdown);
     }
 
     private long getCpuNanos() {

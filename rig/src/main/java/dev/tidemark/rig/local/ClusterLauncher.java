@@ -2,8 +2,8 @@ package dev.tidemark.rig.local;
 
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.CoreSettings;
-import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.ConsensusSettings;
 import dev.tidemark.rig.local.ClusterDirectory.State;
@@ -120,8 +120,13 @@ final class ClusterLauncher {
             issueCredentials(directory, directory.readState().clusterId(), sharedNodes);
         }
         List<String> arguments = new ArrayList<>(directory.readState().javaOptions());
-        arguments.addAll(List.of("-Xms" + SHARED_HEAP, "-Xmx" + SHARED_HEAP, SHARED_MAIN_CLASS, directory.getConfigFile().toString()));
-        sharedNodes.forEach(name -> arguments.addAll(List.of(name, directory.getDataDirectory(name).toString())));
+        arguments.addAll(List.of(
+                "-Xms" + SHARED_HEAP,
+                "-Xmx" + SHARED_HEAP,
+                SHARED_MAIN_CLASS,
+                directory.getConfigFile().toString()));
+        sharedNodes.forEach(name ->
+                arguments.addAll(List.of(name, directory.getDataDirectory(name).toString())));
         launchProcess(directory, SHARED_PROCESS_NAME, arguments);
     }
 

@@ -259,9 +259,8 @@ public final class LocalCluster implements AutoCloseable {
                 return current.isEmpty();
             });
             if (!green) {
-                throw new IllegalStateException(
-                        "gateway [" + node.name() + "] is not green after " + timeout.toSeconds() + " s: "
-                                + problem.get() + "\n" + describeLog(node.name()));
+                throw new IllegalStateException("gateway [" + node.name() + "] is not green after "
+                        + timeout.toSeconds() + " s: " + problem.get() + "\n" + describeLog(node.name()));
             }
         }
     }
