@@ -100,3 +100,11 @@ replicas.
 
 After the fixes, 16,000 seeds were run with extra replica-count changes, outages, aborted rebuilds and power losses. Two
 failed, both by the broken pair of `simulation-routes.md`, on a build without that fix.
+
+Another 7,000 with extra kills, outages, partitions and corrupt or slow disks found two more ways in which a shard's only live
+replica stalled every index of its region:
+
+- It was before the point, at a position that only a dead relay might have had, and counted as replaying while it waited 10 s
+  for that relay. It now reports that it awaits a backfill, and does not count. `RecoveryTest`
+- Its node could send but not receive, and counted as live for 2 s. That timeout is now the 0.7 s of a silent node.
+  `ReadPointSimulationTest`

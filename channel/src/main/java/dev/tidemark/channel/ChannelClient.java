@@ -22,6 +22,11 @@ public interface ChannelClient {
         /** Returns the credit of a batch that has left memory. The stream pauses while no credit is left. */
         void releaseCredit(Batch batch);
 
+        /** Returns whether no live relay has the next position, and the gap waits for one that may. For the event loop. */
+        default boolean isAtGap() {
+            return false;
+        }
+
         @Override
         void close();
     }

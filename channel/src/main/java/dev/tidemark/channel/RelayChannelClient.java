@@ -92,6 +92,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
         private History history;
         private @Nullable InboundStream stream;
         private long gaplessNanos = context.loop().getNanoTime();
+        private boolean atGap;
         private boolean fetchingStartPoint;
         private boolean historyMismatch;
 
@@ -114,6 +115,11 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
                 subscriptions.remove(this);
                 closeStream();
             });
+        }
+
+        @Override
+        public boolean isAtGap() {
+            return atGap;
         }
 
         @Override
@@ -159,6 +165,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
             if (!candidates.isEmpty() || longest.isEmpty()) {
                 gaplessNanos = nowNanos;
             }
+            atGap = nowNanos - gaplessNanos > context.loop().scaleTimeout(GAP_DELAY_NANOS);
             if (!candidates.isEmpty()) {
                 subscribeToAny(candidates);
             } else if (nowNanos - gaplessNanos

@@ -112,7 +112,7 @@ public final class RelayRegionLink implements RegionLink {
         for (String relay :
                 context.getTopology().listVotingRelays(context.node().region())) {
             long silenceNanos = nowNanos - replyNanosByRelay.computeIfAbsent(relay, _ -> nowNanos);
-            boolean connected = silenceNanos < context.loop().scaleTimeout(REPORT_TIMEOUT.toNanos());
+            boolean connected = silenceNanos < context.loop().scaleTimeout(ReplicaTable.LIVENESS_TIMEOUT.toNanos());
             ReplicaReport report = new ReplicaReport(processId, sequence, connected, served.getPosition(), statuses);
             context.endpoint()
                     .call(new Address(relay, Role.RELAY), Lane.CONTROL, report, REPORT_TIMEOUT)

@@ -182,6 +182,14 @@ class ReadPointSimulationTest {
     }
 
     @Test
+    void soonIgnoresAnIndexNodeThatSendsButDoesNotReceive() {
+        startRegion(9);
+        region.network.setPartition((_, to) -> to.equals(INDEX_NODES.getFirst()));
+        region.simulation.runFor(Duration.ofMillis(1_200));
+        assertThat(region.views.get(INDEX_NODES.getLast()).replicas()).containsOnlyKeys(INDEX_NODES.getLast());
+    }
+
+    @Test
     void confirmsAViewOnlyWithAMajorityOfTheRelays() {
         startRegion(8);
         String node = INDEX_NODES.getFirst();

@@ -101,6 +101,10 @@ public final class ShardApplier {
         return dispatchedSeqNo;
     }
 
+    public boolean isAtGap() {
+        return subscription.isAtGap();
+    }
+
     public @Nullable Backfill getBackfill() {
         return backfill;
     }

@@ -235,7 +235,10 @@ final class Replica {
                 : newest.map(held -> held.snapshot().getDocumentCount()).orElse(0);
         String unindexedDocumentError =
                 newest.map(held -> held.state().unindexedDocumentError()).orElse(feed.getUnindexedDocumentError());
-        boolean following = !feed.isRestoring() && uncommittedExactSeqNos.isEmpty();
+        // The point waits for a shard's only following replica, which at a gap would stall every other index.
+        boolean stalledBeforePoint = feed.isAtGap()
+                && position.orElseThrow().seqNo() < host.getRegion().getPointSeqNo();
+        boolean following = !feed.isRestoring() && uncommittedExactSeqNos.isEmpty() && !stalledBeforePoint;
         host.publishStatus(new ReplicaStatus(
                 shard,
                 following ? ReplicaStatus.State.FOLLOWING : ReplicaStatus.State.BACKFILLING,

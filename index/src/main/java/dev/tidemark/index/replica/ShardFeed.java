@@ -131,6 +131,11 @@ final class ShardFeed implements ShardApplier.Owner {
         }
     }
 
+    /** Returns whether the stream has stopped at a position that only a relay which is down may have. */
+    boolean isAtGap() {
+        return phase instanceof Streaming(ShardApplier applier) && applier.isAtGap();
+    }
+
     boolean isRestoring() {
         return restoring;
     }

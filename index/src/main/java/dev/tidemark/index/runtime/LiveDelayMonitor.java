@@ -115,6 +115,11 @@ public final class LiveDelayMonitor implements BulkExecutor.LiveDelays {
         }
 
         @Override
+        public boolean isAtGap() {
+            return delegate.isAtGap();
+        }
+
+        @Override
         public void releaseCredit(Batch batch) {
             recordOldestDelay();
             arrivalNanos.poll();

@@ -38,6 +38,9 @@ final class ModelRelay {
     boolean connected = true;
     boolean pointFrozen;
 
+    /** Makes a subscription wait at a gap, as for a relay that is restarting. */
+    boolean gapDeferred;
+
     ModelRelay(ModelHome home) {
         this.home = home;
     }
@@ -104,6 +107,7 @@ final class ModelRelay {
         private final ChannelClient.Listener listener;
         private final EventLoop.Timer timer;
         private long sentSeqNo;
+        private boolean atGap;
         private int credit = CREDIT_BATCH_COUNT;
 
         ModelSubscription(EventLoop loop, long afterSeqNo, ShardFilter filter, ChannelClient.Listener listener) {
@@ -119,6 +123,11 @@ final class ModelRelay {
         }
 
         @Override
+        public boolean isAtGap() {
+            return atGap;
+        }
+
+        @Override
         public void close() {
             timer.cancel();
         }
@@ -127,6 +136,10 @@ final class ModelRelay {
             while (sentSeqNo < headSeqNo && credit > 0) {
                 Map.Entry<Long, Long> hole = holeEndsByStart.floorEntry(sentSeqNo);
                 if (sentSeqNo < retainedFromSeqNo || (hole != null && sentSeqNo < hole.getValue())) {
+                    atGap = gapDeferred;
+                    if (atGap) {
+                        return;
+                    }
                     sentSeqNo = getLatestTick().seqNo();
                     listener.onGap(new Checkpoint(getLatestTick(), getCatalog(getLatestTick())));
                     return;

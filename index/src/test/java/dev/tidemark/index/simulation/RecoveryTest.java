@@ -270,6 +270,20 @@ class RecoveryTest {
     }
 
     @Test
+    void replicaThatWaitsAtAGapBeforeThePointDoesNotCountAsFollowing() throws IOException {
+        Path disk = region.crashNode("a");
+        region.relay.statusesByNode.remove("a");
+        region.simulation.runFor(Duration.ofSeconds(4));
+        region.relay.gapDeferred = true;
+        region.startNode("a", disk);
+        region.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(region.relay.statusesByNode.get("a").get(SHARD).state()).isEqualTo(ReplicaStatus.State.BACKFILLING);
+
+        region.relay.gapDeferred = false;
+        region.awaitConvergence();
+    }
+
+    @Test
     void replayFloorOfAnIdleShardAdvances() {
         region.writing = false;
         region.simulation.runFor(Duration.ofSeconds(2));

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** A distant region of a given size, with one role per node and the default timers, beside a home of three nodes. */
+/** A distant region of a given size, with one role per node, the default timers and no batching of reads, beside a home of three nodes. */
 record SizedRegion(int indexNodeCount, int gatewayCount, int shardCount, int copyCount) {
     static final String NAME = "eu";
 
@@ -25,7 +25,10 @@ record SizedRegion(int indexNodeCount, int gatewayCount, int shardCount, int cop
         addNodes(nodes, NAME, "index", indexNodeCount, List.of(Role.INDEX));
         addNodes(nodes, NAME, "gateway", gatewayCount, List.of(Role.GATEWAY));
         SimulatedCluster cluster = new SimulatedCluster(
-                seed, new Scenario(new Topology("home", nodes), Settings.DEFAULTS, List.of()), defect);
+                seed,
+                new Scenario(
+                        new Topology("home", nodes), new Settings(Map.of("search.batch_interval", "0ms")), List.of()),
+                defect);
         cluster.startNodes();
         cluster.getSimulation().runFor(Duration.ofSeconds(1));
         String body = "{\"settings\":{\"number_of_shards\":" + shardCount + ",\"number_of_replicas\":" + (copyCount - 1)
