@@ -11,7 +11,12 @@ final class PendingRequest {
     private static final int OPERATION_OVERHEAD_BYTES = 256;
 
     /** The operation at {@code index} of {@code request}. */
-    record Item(PendingRequest request, int index) {
+    record Item(PendingRequest request, int index, int withdrawalCount) {
+/** Returns whether the operation has returned to the request, which hands it out again as another item. */
+boolean isWithdrawn() { return withdrawalCount != request.withdrawalCount; }
+
+int getExpectedRecordBytes() { return Math.max(getOperation().body().length, request.expectedRecordBytes); }
+
         WriteOperation getOperation() {
             return request.operations.get(index);
         }
@@ -22,7 +27,10 @@ final class PendingRequest {
     private final WriteResult[] results;
     private final CompletableFuture<WriteResponse> response = new CompletableFuture<>();
     private final long byteCount;
-    private int takenCount;
+    private boolean timedOut;
+private int takenCount;
+private int withdrawalCount;
+private int expectedRecordBytes;
     private int resultCount;
     private long firstSeqNo = Long.MAX_VALUE;
 
@@ -59,10 +67,22 @@ final class PendingRequest {
     }
 
     Item takeItem() {
-        return new Item(this, takenCount++);
-    }
+        return new Item(this, takenCount++, withdrawalCount);
+}
 
-    void noteRecord(long seqNo) {
+/** Withdraws every item after {@code sequenced}, and expects each of them to emit {@code recordBytes}. */
+void withdrawItemsAfter(Item sequenced, int recordBytes) {
+ takenCount = sequenced.index() + 1;
+ withdrawalCount++;
+ expectedRecordBytes = recordBytes;
+}
+
+    /** Returns whether some operations already have a timeout as their result, so that none may be withdrawn. */
+boolean hasTimedOut() { return timedOut; }
+
+void markTimedOut() { timedOut = true; }
+
+void noteRecord(long seqNo) {
         firstSeqNo = Math.min(firstSeqNo, seqNo);
     }
 

@@ -11,7 +11,8 @@ import java.util.function.Consumer;
  */
 final class RequestQueue {
     private static final int MAX_TURN_OPERATION_COUNT = 128;
-    private static final int MAX_TURN_BYTES = 256 << 10;
+    static final int MAX_TURN_BYTES = 256 << 10;
+private static final int LARGE_RECORD_BYTES = 16 << 10;
 
     private final Deque<PendingRequest> requests = new ArrayDeque<>();
     private final long timeoutNanos;
@@ -38,7 +39,22 @@ final class RequestQueue {
         roundOperationCount += getTurnOperationCount(request);
     }
 
-    /** Takes whole turns for the next slice; none if every request has timed out. */
+    /**
+ * Shortens the turns of a request once {@code sequenced} has emitted far more than its size suggested, as a small update
+ * of a large document does. Its items that are in slices are withdrawn, so that other requests do not wait for them.
+ */
+void noteRecordBytes(Item sequenced, int recordBytes) {
+ PendingRequest request = sequenced.request();
+ if (recordBytes < LARGE_RECORD_BYTES || recordBytes / 2 < sequenced.getExpectedRecordBytes() || request.hasTimedOut()) { return; }
+ if (request.getUntakenCount() > 0) {
+   requests.remove(request);
+   roundOperationCount -= getTurnOperationCount(request);
+ }
+ request.withdrawItemsAfter(sequenced, recordBytes);
+ if (request.getUntakenCount() > 0) { addRequest(request); }
+}
+
+/** Takes whole turns for the next slice; none if every request has timed out. */
     Deque<Item> takeSlice(long nanoTime) {
         Deque<Item> items = new ArrayDeque<>();
         long sliceBytes = 0;
@@ -46,12 +62,13 @@ final class RequestQueue {
             PendingRequest request = requests.removeFirst();
             roundOperationCount -= getTurnOperationCount(request);
             while (request.getUntakenCount() > 0 && nanoTime - request.getArrivalNanos() > timeoutNanos) {
-                onTimeout.accept(request.takeItem());
+                request.markTimedOut();
+onTimeout.accept(request.takeItem());
             }
             long byteLimit = sliceBytes + MAX_TURN_BYTES;
             for (int count = getTurnOperationCount(request); count > 0 && sliceBytes < byteLimit; count--) {
                 items.addLast(request.takeItem());
-                sliceBytes += items.getLast().getOperation().body().length;
+                sliceBytes += items.getLast().getExpectedRecordBytes();
             }
             if (request.getUntakenCount() > 0) {
                 addRequest(request);

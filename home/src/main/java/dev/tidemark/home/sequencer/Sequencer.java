@@ -40,6 +40,7 @@ public final class Sequencer {
     /** Operations that are prepared together; {@code prepared} is null while a worker has them. */
     private static final class Slice {
         final Deque<Item> items;
+final long expectedBytes;
         WritePreparer.@Nullable PreparedWrites prepared;
 
         /** The store's position when the worker was asked; its lookups see at least this. */
@@ -47,6 +48,7 @@ public final class Sequencer {
 
         Slice(Deque<Item> items) {
             this.items = items;
+expectedBytes = items.stream().mapToLong(Item::getExpectedRecordBytes).sum();
         }
     }
 
@@ -62,7 +64,8 @@ public final class Sequencer {
     private final Deque<Slice> slices = new ArrayDeque<>();
     private WriteSchema schema;
     private volatile long pendingBytes;
-    private boolean paused;
+    private long sliceBytes;
+private boolean paused;
 
     /** The {@code store} must show every record of an earlier term. */
     public Sequencer(LeaderTerm term, Proposer proposer, DocumentReader store, FlowControl flowControl) {
@@ -114,17 +117,19 @@ public final class Sequencer {
     }
 
     private void fillSlices() {
-        while (!queue.isEmpty() && slices.size() < 2 * term.workerCount()) {
+        while (!queue.isEmpty() && slices.size() < 2 * term.workerCount() && sliceBytes < 2L * term.workerCount() * RequestQueue.MAX_TURN_BYTES) {
             Slice slice = new Slice(queue.takeSlice(term.loop().getNanoTime()));
             if (!slice.items.isEmpty()) {
                 slices.addLast(slice);
+sliceBytes += slice.expectedBytes;
                 prepareSlice(slice);
             }
         }
     }
 
     private void prepareSlice(Slice slice) {
-        List<Item> items = List.copyOf(slice.items);
+        slice.items.removeIf(Item::isWithdrawn);
+List<Item> items = List.copyOf(slice.items);
         WriteSchema sliceSchema = refreshSchema();
         slice.prepared = null;
         slice.readableSeqNo = store.getReadableSeqNo();
@@ -152,11 +157,14 @@ public final class Sequencer {
             Slice slice = slices.getFirst();
             WritePreparer.PreparedWrites prepared = slice.prepared;
             if (slice.items.isEmpty()) {
-                slices.removeFirst();
+                sliceBytes -= slices.removeFirst().expectedBytes;
                 recentWrites.evictWrites(findEvictableSeqNo(), 0);
             } else if (prepared == null) {
                 break;
-            } else if (!prepared.hasUsableWrite(refreshSchema())) {
+            } else if (slice.items.getFirst().isWithdrawn()) {
+slice.items.removeFirst();
+prepared.skipNextWrite();
+} else if (!prepared.hasUsableWrite(refreshSchema())) {
                 prepareSlice(slice);
             } else if (admitWrite()) {
                 sequenceWrite(slice.items.removeFirst(), prepared.resolveNextWrite());
@@ -204,6 +212,7 @@ public final class Sequencer {
                 recentWrites.addState(change.key(), state);
                 proposer.proposeDocument(record, change.delta(), recordBytes, cost);
                 item.request().noteRecord(record.seqNo());
+queue.noteRecordBytes(item, recordBytes);
                 completeItem(item, new WriteResult(change.outcome(), record.version(), record.seqNo(), null));
             }
         }

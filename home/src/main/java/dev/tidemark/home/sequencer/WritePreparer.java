@@ -44,7 +44,9 @@ final class WritePreparer {
                     && recentWrites.getEvictedSeqNo() <= readableSeqNo;
         }
 
-        /** Returns the next operation's resolution against the newest state of its document. */
+        void skipNextWrite() { writes.poll(); }
+
+/** Returns the next operation's resolution against the newest state of its document. */
         Resolution resolveNextWrite() {
             PreparedWrite prepared = writes.remove();
             if (prepared.write() != null) {

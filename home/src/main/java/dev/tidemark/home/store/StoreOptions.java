@@ -45,7 +45,7 @@ final class StoreOptions implements AutoCloseable {
             register(new FlushOptions()).setWaitForFlush(false).setAllowWriteStall(true);
 
     /**
-     * Splits {@code memoryBytes} between the block cache, which also holds the indexes and filters, and the memtables.
+     * Splits {@code memoryBytes} between the memtables and the block cache of the metadata. The page cache holds the sources. Indexes and filters stay with their open files, outside that budget.
      *
      * @param beforeFlush runs before any write becomes durable, after that write has returned
      */

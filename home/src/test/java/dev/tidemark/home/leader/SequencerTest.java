@@ -1,5 +1,6 @@
 package dev.tidemark.home.leader;
 
+import java.util.stream.LongStream;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static dev.tidemark.home.leader.Writes.createUpdate;
@@ -187,6 +188,24 @@ class SequencerTest {
                         .dropWhile(record -> record.seqNo() <= firstIndexId || !(record instanceof CatalogRecord)))
                 .isNotEmpty()
                 .noneMatch(DocumentRecord.class::isInstance);
+    }
+
+    @Property(tries = 5)
+    void servesOtherRequestsBetweenSmallUpdatesOfLargeDocument(@ForAll long seed) {
+        SimulatedHome home = new SimulatedHome(seed, Map.of());
+        home.createIndex(INDEX_NAME, "");
+        home.write(createIndexWrite("large", "{'text':'" + "x".repeat(300_000) + "'}"));
+        List<WriteOperation> updates = IntStream.range(0, 300)
+                .mapToObj(number -> createUpdate("large", "{'doc':{'price':" + number + "}}"))
+                .toList();
+
+        CompletableFuture<WriteResponse> response = home.send(new WriteRequest(updates));
+        home.simulation.runFor(Duration.ofNanos(100_000));
+        WriteResult small = home.write(createIndexWrite("small", "{}")).getFirst();
+        List<WriteResult> results = home.awaitResponse(response).results();
+
+        assertThat(results).filteredOn(result -> result.seqNo() < small.seqNo()).hasSizeLessThan(40);
+        assertThat(results).extracting(WriteResult::version).isEqualTo(LongStream.rangeClosed(2, 301).boxed().toList());
     }
 
     @Test
