@@ -30,7 +30,7 @@ public final class Json {
                     .streamReadConstraints(UNLIMITED_STRINGS)
                     .build())
             .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
-.addModule(new RecordInstantiatorModule())
+            .addModule(new RecordInstantiatorModule())
             .build();
 
     private Json() {}

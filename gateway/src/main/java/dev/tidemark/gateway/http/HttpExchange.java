@@ -19,6 +19,9 @@ final class HttpExchange {
     /** A larger body is decompressed and parsed on a worker thread. */
     private static final int MAX_INLINE_BODY_BYTES = 8 * 1024;
 
+    /** A bulk's sources are only copied, which up to this size costs less than waking a worker. */
+    private static final int MAX_INLINE_WRITE_BYTES = 64 * 1024;
+
     private static final Set<String> CONTENT_ENCODINGS = Set.of("identity", "gzip", "x-gzip", "deflate");
     private static final Set<String> MEDIA_TYPES = Set.of(
             "application/json",
@@ -149,7 +152,7 @@ final class HttpExchange {
             return;
         }
         admission = null;
-        if (admitted.body().getLength() <= MAX_INLINE_BODY_BYTES
+        if (admitted.body().getLength() <= (access == Access.WRITE ? MAX_INLINE_WRITE_BYTES : MAX_INLINE_BODY_BYTES)
                 && admitted.encoding().equals("identity")) {
             runHandler(admitted);
         } else {

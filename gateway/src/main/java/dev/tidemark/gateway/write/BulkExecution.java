@@ -15,6 +15,10 @@ import java.util.concurrent.Executor;
 final class BulkExecution {
     private static final int MAX_PIECE_BYTES = 2 * 1024 * 1024;
     private static final int MAX_PIECE_ITEMS = 2_000;
+
+    /** Formatting this many results costs less than waking a worker. */
+    private static final int MAX_INLINE_ITEMS = 256;
+
     private static final WriteResult NOT_SENT = WriteResult.ofFailure(ApiException.rejected(
                     "the item was not executed, because home did not accept or confirm an earlier item of the bulk")
             .toError());
@@ -62,7 +66,7 @@ final class BulkExecution {
                             addResults(pieceEnd, pieceResults);
                             return sendRemainingItems();
                         },
-                        workers);
+                        pieceEnd == items.size() && pieceEnd <= MAX_INLINE_ITEMS ? Runnable::run : workers);
     }
 
     private void addResults(int pieceEnd, List<WriteResult> pieceResults) {

@@ -12,10 +12,14 @@ final class PendingRequest {
 
     /** The operation at {@code index} of {@code request}. */
     record Item(PendingRequest request, int index, int withdrawalCount) {
-/** Returns whether the operation has returned to the request, which hands it out again as another item. */
-boolean isWithdrawn() { return withdrawalCount != request.withdrawalCount; }
+        /** Returns whether the operation has returned to the request, which hands it out again as another item. */
+        boolean isWithdrawn() {
+            return withdrawalCount != request.withdrawalCount;
+        }
 
-int getExpectedRecordBytes() { return Math.max(getOperation().body().length, request.expectedRecordBytes); }
+        int getExpectedRecordBytes() {
+            return Math.max(getOperation().body().length, request.expectedRecordBytes);
+        }
 
         WriteOperation getOperation() {
             return request.operations.get(index);
@@ -28,9 +32,9 @@ int getExpectedRecordBytes() { return Math.max(getOperation().body().length, req
     private final CompletableFuture<WriteResponse> response = new CompletableFuture<>();
     private final long byteCount;
     private boolean timedOut;
-private int takenCount;
-private int withdrawalCount;
-private int expectedRecordBytes;
+    private int takenCount;
+    private int withdrawalCount;
+    private int expectedRecordBytes;
     private int resultCount;
     private long firstSeqNo = Long.MAX_VALUE;
 
@@ -68,21 +72,25 @@ private int expectedRecordBytes;
 
     Item takeItem() {
         return new Item(this, takenCount++, withdrawalCount);
-}
+    }
 
-/** Withdraws every item after {@code sequenced}, and expects each of them to emit {@code recordBytes}. */
-void withdrawItemsAfter(Item sequenced, int recordBytes) {
- takenCount = sequenced.index() + 1;
- withdrawalCount++;
- expectedRecordBytes = recordBytes;
-}
+    /** Withdraws every item after {@code sequenced}, and expects each of them to emit {@code recordBytes}. */
+    void withdrawItemsAfter(Item sequenced, int recordBytes) {
+        takenCount = sequenced.index() + 1;
+        withdrawalCount++;
+        expectedRecordBytes = recordBytes;
+    }
 
     /** Returns whether some operations already have a timeout as their result, so that none may be withdrawn. */
-boolean hasTimedOut() { return timedOut; }
+    boolean hasTimedOut() {
+        return timedOut;
+    }
 
-void markTimedOut() { timedOut = true; }
+    void markTimedOut() {
+        timedOut = true;
+    }
 
-void noteRecord(long seqNo) {
+    void noteRecord(long seqNo) {
         firstSeqNo = Math.min(firstSeqNo, seqNo);
     }
 

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 final class RequestQueue {
     private static final int MAX_TURN_OPERATION_COUNT = 128;
     static final int MAX_TURN_BYTES = 256 << 10;
-private static final int LARGE_RECORD_BYTES = 16 << 10;
+    private static final int LARGE_RECORD_BYTES = 16 << 10;
 
     private final Deque<PendingRequest> requests = new ArrayDeque<>();
     private final long timeoutNanos;
@@ -40,21 +40,27 @@ private static final int LARGE_RECORD_BYTES = 16 << 10;
     }
 
     /**
- * Shortens the turns of a request once {@code sequenced} has emitted far more than its size suggested, as a small update
- * of a large document does. Its items that are in slices are withdrawn, so that other requests do not wait for them.
- */
-void noteRecordBytes(Item sequenced, int recordBytes) {
- PendingRequest request = sequenced.request();
- if (recordBytes < LARGE_RECORD_BYTES || recordBytes / 2 < sequenced.getExpectedRecordBytes() || request.hasTimedOut()) { return; }
- if (request.getUntakenCount() > 0) {
-   requests.remove(request);
-   roundOperationCount -= getTurnOperationCount(request);
- }
- request.withdrawItemsAfter(sequenced, recordBytes);
- if (request.getUntakenCount() > 0) { addRequest(request); }
-}
+     * Shortens the turns of a request once {@code sequenced} has emitted far more than its size suggested, as a small update
+     * of a large document does. Its items that are in slices are withdrawn, so that other requests do not wait for them.
+     */
+    void noteRecordBytes(Item sequenced, int recordBytes) {
+        PendingRequest request = sequenced.request();
+        if (recordBytes < LARGE_RECORD_BYTES
+                || recordBytes / 2 < sequenced.getExpectedRecordBytes()
+                || request.hasTimedOut()) {
+            return;
+        }
+        if (request.getUntakenCount() > 0) {
+            requests.remove(request);
+            roundOperationCount -= getTurnOperationCount(request);
+        }
+        request.withdrawItemsAfter(sequenced, recordBytes);
+        if (request.getUntakenCount() > 0) {
+            addRequest(request);
+        }
+    }
 
-/** Takes whole turns for the next slice; none if every request has timed out. */
+    /** Takes whole turns for the next slice; none if every request has timed out. */
     Deque<Item> takeSlice(long nanoTime) {
         Deque<Item> items = new ArrayDeque<>();
         long sliceBytes = 0;
@@ -63,7 +69,7 @@ void noteRecordBytes(Item sequenced, int recordBytes) {
             roundOperationCount -= getTurnOperationCount(request);
             while (request.getUntakenCount() > 0 && nanoTime - request.getArrivalNanos() > timeoutNanos) {
                 request.markTimedOut();
-onTimeout.accept(request.takeItem());
+                onTimeout.accept(request.takeItem());
             }
             long byteLimit = sliceBytes + MAX_TURN_BYTES;
             for (int count = getTurnOperationCount(request); count > 0 && sliceBytes < byteLimit; count--) {

@@ -40,7 +40,7 @@ public final class Sequencer {
     /** Operations that are prepared together; {@code prepared} is null while a worker has them. */
     private static final class Slice {
         final Deque<Item> items;
-final long expectedBytes;
+        final long expectedBytes;
         WritePreparer.@Nullable PreparedWrites prepared;
 
         /** The store's position when the worker was asked; its lookups see at least this. */
@@ -48,7 +48,8 @@ final long expectedBytes;
 
         Slice(Deque<Item> items) {
             this.items = items;
-expectedBytes = items.stream().mapToLong(Item::getExpectedRecordBytes).sum();
+            expectedBytes =
+                    items.stream().mapToLong(Item::getExpectedRecordBytes).sum();
         }
     }
 
@@ -65,7 +66,7 @@ expectedBytes = items.stream().mapToLong(Item::getExpectedRecordBytes).sum();
     private WriteSchema schema;
     private volatile long pendingBytes;
     private long sliceBytes;
-private boolean paused;
+    private boolean paused;
 
     /** The {@code store} must show every record of an earlier term. */
     public Sequencer(LeaderTerm term, Proposer proposer, DocumentReader store, FlowControl flowControl) {
@@ -117,11 +118,13 @@ private boolean paused;
     }
 
     private void fillSlices() {
-        while (!queue.isEmpty() && slices.size() < 2 * term.workerCount() && sliceBytes < 2L * term.workerCount() * RequestQueue.MAX_TURN_BYTES) {
+        while (!queue.isEmpty()
+                && slices.size() < 2 * term.workerCount()
+                && sliceBytes < 2L * term.workerCount() * RequestQueue.MAX_TURN_BYTES) {
             Slice slice = new Slice(queue.takeSlice(term.loop().getNanoTime()));
             if (!slice.items.isEmpty()) {
                 slices.addLast(slice);
-sliceBytes += slice.expectedBytes;
+                sliceBytes += slice.expectedBytes;
                 prepareSlice(slice);
             }
         }
@@ -129,7 +132,7 @@ sliceBytes += slice.expectedBytes;
 
     private void prepareSlice(Slice slice) {
         slice.items.removeIf(Item::isWithdrawn);
-List<Item> items = List.copyOf(slice.items);
+        List<Item> items = List.copyOf(slice.items);
         WriteSchema sliceSchema = refreshSchema();
         slice.prepared = null;
         slice.readableSeqNo = store.getReadableSeqNo();
@@ -162,9 +165,9 @@ List<Item> items = List.copyOf(slice.items);
             } else if (prepared == null) {
                 break;
             } else if (slice.items.getFirst().isWithdrawn()) {
-slice.items.removeFirst();
-prepared.skipNextWrite();
-} else if (!prepared.hasUsableWrite(refreshSchema())) {
+                slice.items.removeFirst();
+                prepared.skipNextWrite();
+            } else if (!prepared.hasUsableWrite(refreshSchema())) {
                 prepareSlice(slice);
             } else if (admitWrite()) {
                 sequenceWrite(slice.items.removeFirst(), prepared.resolveNextWrite());
@@ -212,7 +215,7 @@ prepared.skipNextWrite();
                 recentWrites.addState(change.key(), state);
                 proposer.proposeDocument(record, change.delta(), recordBytes, cost);
                 item.request().noteRecord(record.seqNo());
-queue.noteRecordBytes(item, recordBytes);
+                queue.noteRecordBytes(item, recordBytes);
                 completeItem(item, new WriteResult(change.outcome(), record.version(), record.seqNo(), null));
             }
         }

@@ -44,9 +44,11 @@ final class WritePreparer {
                     && recentWrites.getEvictedSeqNo() <= readableSeqNo;
         }
 
-        void skipNextWrite() { writes.poll(); }
+        void skipNextWrite() {
+            writes.poll();
+        }
 
-/** Returns the next operation's resolution against the newest state of its document. */
+        /** Returns the next operation's resolution against the newest state of its document. */
         Resolution resolveNextWrite() {
             PreparedWrite prepared = writes.remove();
             if (prepared.write() != null) {

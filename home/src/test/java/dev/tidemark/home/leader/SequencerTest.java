@@ -1,6 +1,5 @@
 package dev.tidemark.home.leader;
 
-import java.util.stream.LongStream;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static dev.tidemark.home.leader.Writes.createUpdate;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -205,7 +205,9 @@ class SequencerTest {
         List<WriteResult> results = home.awaitResponse(response).results();
 
         assertThat(results).filteredOn(result -> result.seqNo() < small.seqNo()).hasSizeLessThan(40);
-        assertThat(results).extracting(WriteResult::version).isEqualTo(LongStream.rangeClosed(2, 301).boxed().toList());
+        assertThat(results)
+                .extracting(WriteResult::version)
+                .isEqualTo(LongStream.rangeClosed(2, 301).boxed().toList());
     }
 
     @Test
