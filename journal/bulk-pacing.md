@@ -126,6 +126,22 @@ but these nodes were slow with two of eight cores idle. In home's region, p99.9 
 1,065 ms in two runs with the limit, and 1,491 ms in one without; the median was 279 and 191 against 317 ms. The limit
 cannot remove the second generation's live work: on nodes that lost cores to other tenants, lag passed 1 s with bulk work at its tenth.
 
+## Five regions at 30,000 writes/s
+
+With all of the above and the memory segment (`f27ba07`, 2 million listings, 200 Mbit/s, one run), a rebuild from home refused
+no write and took 135 s. The maximum lag was 1,311 ms. Its p99.9 was 651 to 758 ms in three regions and about 1,200 ms in two,
+home's own among them. The link's stage stayed under 420 ms. The bulk lanes averaged 35 to 50 Mbit/s, a third of the spare.
+
+The limit was the index nodes' CPU: home's region, which has no link, took as long. A node of 6 cores used 1.2 to 1.5 before the
+rebuild and 4.8 during it, with 0.2 to 0.7 idle. Only 1.0 to 1.6 were at low priority, so normal-priority work grew by over
+2 cores. I did not profile it. The candidate is the live stream of the new generation: a shard that is being backfilled has no
+memory segment, so its records go through `IndexWriter.updateDocument`, whose caller also flushes.
+
+Those steps now run at low priority while the shard keeps up (`StepExecutor`). That should shorten the lag, frees no CPU, and
+has not been measured. To use the link, the work must shrink. The new generation could skip live records in hash ranges that it
+has yet to request, since their chunks will contain them; that halves its live work on average. It changes the modelled rules for
+resuming after a crash, so it needs the model first.
+
 ## Known limits
 - With the live stream above half of a link that is shared per host, finding the capacity can cost it two round trips.
 - The bulk lane takes about 15 s to fill a 200 Mbit/s link. A sender that is short of CPU looks like a queue, and slows it.

@@ -62,6 +62,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         LiveDelayMonitor liveDelays = new LiveDelayMonitor(context.loop(), this::executeSearchProbe);
         IndexExecutors executors = new IndexExecutors(
                 createPool("index-live-", Math.max(4, coreCount), UnaryOperator.identity()),
+                createPool("index-background-", Math.max(4, coreCount), ThreadPriority::createBulkFactory),
                 createBulkExecutor(context, coreCount, liveDelays),
                 createPool("index-disk-", DISK_THREAD_COUNT, UnaryOperator.identity()));
         IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());

@@ -12,6 +12,7 @@ import dev.tidemark.index.apply.StreamPosition;
 import dev.tidemark.index.backfill.Backfill;
 import dev.tidemark.index.backfill.ChunkSource;
 import dev.tidemark.index.backfill.LocalChunkSource;
+import dev.tidemark.index.runtime.StepExecutor;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.BackfillProgress;
 import dev.tidemark.index.store.ShardWriter;
@@ -62,8 +63,14 @@ record ApplierFactory(
                 .monitorClient(
                         services.channel(),
                         () -> backfill == null || backfill.getProgress().isComplete());
-        ShardApplier.Environment environment =
-                new ShardApplier.Environment(channel, services.executors().live(), services.metrics());
+        // A catch-up, which needs tombstones, has no serving shard to yield to.
+        StepExecutor steps = new StepExecutor(
+                services.context().loop(),
+                services.executors(),
+                () -> backfill != null
+                        && !backfill.getProgress().isComplete()
+                        && !backfill.getProgress().needsTombstones());
+        ShardApplier.Environment environment = new ShardApplier.Environment(channel, steps, services.metrics());
         return new ShardApplier(
                 environment, scope, new ShardFilter(shard.indexId(), getRange()), writer, start, backfill, owner);
     }

@@ -79,6 +79,20 @@ class BulkExecutorTest {
     }
 
     @Test
+    void runsTheStepsOfAShardThatIsBeingBuiltInTheBackgroundWhileItKeepsUp() {
+        List<String> pools = new ArrayList<>();
+        IndexExecutors executors = new IndexExecutors(_ -> pools.add("live"), _ -> pools.add("background"), loop, loop);
+        StepExecutor steps = new StepExecutor(loop, executors, () -> !serving);
+        steps.execute(() -> {});
+        serving = false;
+        for (int stepMillis : new int[] {100, 900, 100}) {
+            simulation.runFor(Duration.ofMillis(stepMillis));
+            steps.execute(() -> {});
+        }
+        assertThat(pools).containsExactly("live", "background", "live", "background");
+    }
+
+    @Test
     void yieldsToSearches() {
         spareCoresForSearch = 3;
         assertThat(measureUsedCores()).isBetween(2.0, 3.0);
