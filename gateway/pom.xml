@@ -9,6 +9,11 @@
   <artifactId>tidemark-gateway</artifactId>
   <description>HTTP API, scatter and gather</description>
 
+  <properties>
+    <!-- Surefire runs one test class at a time for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
