@@ -42,6 +42,7 @@ replica is exact, the others copy its commit. The progress of a dead runner is n
 its own state.
 
 ## Yielding CPU
+This is the first design; [small-machines.md](small-machines.md) shows how it starved, and what replaced it.
 Chunks are indexed on their own pool, whose threads have nice value 9. Linux then gives them idle cores in full, and
 each 13% of what a normal thread gets. That approximates "what is left over, and at least a tenth" with no controller. It is
 not a tenth of the machine when many normal threads compete for each core: with six nodes on nine shared cores, 10,000

@@ -41,3 +41,9 @@ the retention, and requires that the rebuild is still running when it cuts the l
 after 14 s, just before the 50 writes with `refresh=true` did, so the test's precondition was a race. The limit also
 outlived the failure, and two later tests timed out under it, which cost four minutes. The rate is now 2 kbit/s, and is
 reset after every test.
+
+## The critical path
+In the complete run above, the modules before `cli` took six minutes one after another, the tests that limit latency 2.6,
+and the other tests on real processes about nine. `rig` alone took 141 s in one fork, mostly waiting, so it and `gateway`
+now also use one fork for 8 cores. Considered and left: more parallel model checks (14 s against 11 s), and starting
+`DiskFaultIT` first, which by the classes' times saves about 50 s but needs an order that also changes that of the methods.

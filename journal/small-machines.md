@@ -48,3 +48,37 @@ compiler's priority made it worse, perhaps because other threads wait for locks 
 remedy for a short-lived cluster: `TIDEMARK_JAVA_OPTS=-XX:TieredStopAtLevel=1`. It stays the default only up to four cores,
 because local clusters on five or more are also used for benchmarks. Six JVMs on five cores can therefore still exceed 3 s
 while they are cold.
+
+## The demo on two cores
+
+From a fresh clone under `taskset -c 0,1`, the demo saturated both cores at 50 writes/s, failed requests, and its rebuild
+stood at 0 documents/s for over 30 s. The machine's other 30 cores had a load of 70 to 175 during everything below, and the
+rows are single runs, so only large differences mean anything. The stage is when the demo printed it.
+
+| configuration | CPU seconds until green | green at | traffic at | worst lag shown | rebuild |
+| --- | --- | --- | --- | --- | --- |
+| 16 JVMs, 5,000 listings | 134 | 69 s | 98 s | 21 s, 130 failed requests | not done when stopped |
+| With transparent huge pages, and the driver without the optimizing compiler | 128 | 67 s | 82 s | 14 s | not done when stopped |
+| With an AOT cache instead of huge pages | 77 | 40 s | 66 s | over 3 s; still saturated | not done when stopped |
+| No cache; 12 nodes in one JVM | 32 | 18 s | 28 s | 4.1 s | not done after 56 s |
+| And 2,000 listings, 250 ms ticks, 30 s commits | 29 | 18 s | 21 s | 4.2 s | 55 s |
+| And bulk work's guaranteed share at normal priority | | | 19 s | 1.6 s | 23 s |
+
+**The cost is per JVM.** Each one loads 8,400 classes, interprets and compiles the same methods, and evicts the others'
+code: a thread used about 400 µs of CPU each time it was scheduled, and the profile was flat, with 65% in Java code. An AOT
+cache removes only the loading. It also needs a training run and 8 s to assemble after every build, and JDK 25 refused a
+cache that was made without `--add-modules=jdk.incubator.vector` when that option was given. It is not used. Sharing a JVM
+removes all three costs, and the nodes still talk over TCP and the WAN emulator. The farthest region keeps its processes, so
+that the demo's `local kill` line works. `local up` and the tests never share one, because they kill any node.
+
+**The stall was a bug.** Our guess was the link's pacing, since a starved process looks like a queue. Logging every chunk
+showed that the limit stayed at its initial 1 MB/s. Instead home took 5 to 10 s to answer a chunk, and indexing one of 577
+documents took up to 12.7 s. Both ran at nice 9, which yields 13% of what *each* normal thread gets: beside ten runnable
+threads that is about 1% of a core, not the tenth of I7. `BulkExecutor` already limits CPU time, so it now uses threads of
+normal priority while the limit is the guaranteed share, and low priority only for more. A log node keeps one scan thread
+at normal priority. What this costs searches during a rebuild on dedicated nodes was not measured.
+
+**Closing a mapped file stops every thread.** Thread dumps during the rebuild showed the indexing threads mostly in
+`ScopedMemoryAccess.closeScope0`, a handshake with all threads of the JVM (490 here), and `/proc` showed one pool with
+30,000 context switches a second. A flush of `IndexWriter` closes at least three such files, two of them temporary.
+Fewer commits avoid most of it in the demo. Reading small temporary files without a mapping was not tried.
