@@ -33,7 +33,9 @@ so there is no log. About 90 repetitions of that start, kill and restart under t
 One defect of the harness gives exactly this symptom. It chose each Raft port by binding port 0 and releasing it, and the
 server binds later, on another thread. Until then the kernel can assign the port again, and the loser retries forever.
 `TestPorts` now reserves ports outside the ephemeral range. A liveness bug in recovery or election is not excluded; if the
-timeout recurs, the nodes' logs are now in `home/target/surefire-reports`.
+timeout recurs, the nodes' logs are now in `home/target/surefire-reports`. Six later runs with other seeds and 12 faults
+each, with three and five nodes at a load of about 100 on 32 cores, all passed, and a reading of `LogRecovery` found no state
+that waits forever.
 
 ## A race in `CatchUpIT`
 The next complete run took 21:29 and failed only in this class. One test limits a rebuild to 10 kbit/s, writes ten times

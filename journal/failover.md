@@ -56,3 +56,48 @@ writes to 80% of its own rate until it has caught up, unless it manages less tha
 copies at 55-95% of the offered rate, the backlog stays under 25 s and writes average over 95% of the copy's rate. It has
 not been run on real processes. The first version throttled just after a pause, because its sampling window still
 contained the pause; a stall now restarts the window. It now starts much later; see [flow-control.md](flow-control.md).
+
+## Where a failed leader's time went
+
+Measured with one process per role, two regions 250 ms apart, 50 single writes/s in an open loop, and the first compiler tier,
+on 16 shared cores at a load of 35 to 110. "Elected" is the new leader's `leading term` line, and "resumed" the first
+acknowledgement of a write that was sent after the fault. All times are in ms from the signal.
+
+| part | before | cause | change |
+| --- | --- | --- | --- |
+| Detection | 400 to 1,000, from Ratis's source | A follower sleeps 400 to 500 ms, and only then looks at the silence. A refused campaign starts the wait again. | `LeaderWatchdog` looks every 50 ms. Followers campaign in turn, 100 ms apart, and only if the leader also misses the transport's heartbeats. |
+| Pre-vote and vote | 20 warm, up to 300 cold | Followers connect to each other only to campaign. The first connection of a process took 90 to 230 ms, so the second follower campaigned too. | `VoteConnections` keeps them open. |
+| First commit of the term | 50 to 100 | | |
+| First write | 10 to 60 warm, 150 to 700 cold | A follower has never loaded the sequencer, the validation or the request's decoder. | `LeaderWarmUp` runs 450 writes through a private leader at start. |
+
+Old (`d455522`) and new alternately, three fresh clusters each, at a load of 57 to 77. The new build also had that half
+hour's other commits. Each cluster had one kill and then one pause, so every new leader was cold.
+
+| fault | build | elected | resumed | maximum lag |
+| --- | --- | --- | --- | --- |
+| Killed | old | 723, 939, 739 | 974, 1,248, 933 | 1,119, 1,505, 1,179 |
+| Killed | new | 562, 604, 769 | 627, 694, 957 | 888, 845, 1,209 |
+| Paused | old | 744, 1,097, 1,081 | 929, 1,341, 1,481 | 1,142, 1,497, 1,694 |
+| Paused | new | 569, 578, 570 | 612, 732, 632 | 910, 980, 973 |
+
+Each change by itself. Only the last pair was run alternately, and the load differed between the others:
+
+| build | load | figure |
+| --- | --- | --- |
+| Old | 108 | Elected after 737 to 1,308, resumed after 796 to 1,769 (6 faults) |
+| Watchdog | 37 | Elected after 435 to 1,095 (20 faults). The two slow ones that were traced waited for a connection. |
+| And open connections | 101 | Elected after 493 to 744 (8 faults) |
+| Without the warm-up | about 100 | From elected to resumed: 516, 358, 188, 95, 234, 148 |
+| With it | about 100 | 190, 188, 87, 52, 93, 261. The slowest failover resumed after 1,065. |
+
+**Spurious elections.** Each log node was stopped and continued at random for a third of the time, for 40 s under writes. With
+stalls of 20 ms on average (longest 182) and of 60 ms (longest 337), there was no election and no failed write. A whole-process
+stall of over 400 ms now always causes an election; before, one of up to 1 s might not.
+
+**Rejected.** A shorter Ratis timeout also shortens the leader's own check of its majority. Ratis's public call to start an
+election skips the pre-vote, so a follower that is cut off would depose a healthy leader; the watchdog uses reflection instead.
+
+**Relays and links** needed no change. With three regions, at a load of 37, the farthest region's maximum lag was 536 ms with its
+WAN relay killed, 628 ms with it paused, and 1,116 and 1,007 ms with its link to home cut; it was 280 ms without a fault.
+
+Not measured: failover at 30,000 writes/s. The warm-up only loads classes, so a new leader still starts on interpreted code.

@@ -13,3 +13,12 @@ answer. Each fix was applied to the commit on which the seed fails, and the seed
 A first idea for the broken pair was a route of the transport (`Address.via`). A relay still names a paused WAN relay for
 350 ms, and a request that was routed to it in that time would have waited for its 50 s timeout. The relay that passes a
 request on watches the WAN relay's heartbeats instead.
+
+## The second run
+
+Of 100,000 seeds on `f27ba07`, four failed during a lasting fault. Each fix was again replayed on that commit.
+
+| seeds | symptom | cause | fix and test |
+| --- | --- | --- | --- |
+| 17440, 96862, 97528 | An index node opened no replica, so its region published no point. | It had learnt the point from one relay, which then went down. The other two had lost their disks and with them that point's catalog, and the node delivered no view without it. | It falls back to the point of its last view. `RelayRegionLinkTest` |
+| 61633 | After a power loss, no index of a region answered while one node was isolated. | The registers had passed a cutover, but the stored published tick had not. The relays therefore waited for a shard of the new generation whose only copy was on that node. | A cutover that the relay's own register has passed counts as done. `CandidateSelectorTest` |

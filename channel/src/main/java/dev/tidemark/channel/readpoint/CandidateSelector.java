@@ -32,14 +32,22 @@ final class CandidateSelector {
     private final ReplicaTable table;
     private final LongFunction<Optional<Catalog>> catalogs;
     private final Tick point;
+    private final Tick registerTick;
     /** By shard and node. */
     private final Map<ShardId, Map<String, ReplicaStatus>> liveReplicas = new HashMap<>();
 
-    CandidateSelector(String region, ReplicaTable table, LongFunction<Optional<Catalog>> catalogs, Tick point) {
+    /** @param registerTick this relay's register, which may have been published although {@code point} is older */
+    CandidateSelector(
+            String region,
+            ReplicaTable table,
+            LongFunction<Optional<Catalog>> catalogs,
+            Tick point,
+            Tick registerTick) {
         this.region = region;
         this.table = table;
         this.catalogs = catalogs;
         this.point = point;
+        this.registerTick = Tick.selectNewer(point, registerTick);
         table.getLiveReplicasByNode()
                 .forEach((node, replicas) -> replicas.forEach(replica -> liveReplicas
                         .computeIfAbsent(replica.shard(), _ -> new HashMap<>())
@@ -62,7 +70,10 @@ final class CandidateSelector {
     }
 
     private boolean canServe(Tick tick, Catalog catalog) {
-        Optional<Catalog> pointCatalog = catalogs.apply(point.catalogSeqNo());
+        // A cutover that the register has passed was complete when it was proposed, and cannot be taken back.
+        Optional<Catalog> pointCatalog = catalogs.apply(
+                        (tick.seqNo() < registerTick.seqNo() ? point : registerTick).catalogSeqNo())
+                .or(() -> catalogs.apply(point.catalogSeqNo()));
         boolean held = catalog.indexes().isEmpty();
         for (IndexMetadata index : catalog.indexes()) {
             Generation generation = index.getActiveGeneration(region);

@@ -240,7 +240,12 @@ public final class ReadPointService implements RelayObserver {
             return;
         }
         Tick point = getPublishedTick();
-        new CandidateSelector(region, replicas, store::findCatalog, point)
+        new CandidateSelector(
+                        region,
+                        replicas,
+                        store::findCatalog,
+                        point,
+                        store.getPendingState().tick())
                 .selectCandidate(register.getSyncedTick())
                 .filter(candidate -> candidate.seqNo() > proposedTick.seqNo())
                 .ifPresent(candidate -> {

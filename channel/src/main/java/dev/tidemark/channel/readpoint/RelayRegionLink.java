@@ -151,6 +151,12 @@ public final class RelayRegionLink implements RegionLink {
         if (!isFetched(pointCatalog) || !isFetched(latestCatalog)) {
             CompletableFuture.allOf(pointCatalog, latestCatalog)
                     .thenRun(() -> context.loop().execute(this::deliverView));
+            Tick point = position.point();
+            pointCatalog.whenComplete((_, failure) -> {
+                if (failure != null) {
+                    context.loop().execute(() -> forgetPoint(point));
+                }
+            });
             return;
         }
         deliveredView = new View(
@@ -163,6 +169,18 @@ public final class RelayRegionLink implements RegionLink {
         served.raisePosition(new ServedPosition(
                 pointCatalog.join().history(), position.point().seqNo()));
         listener.accept(deliveredView);
+    }
+
+    /**
+     * Only a relay that is down may have the catalog of {@code point}. The region then needs a newer point, and so this
+     * node's replicas. A view may name any older point, because a relay's own may be outdated too.
+     */
+    private void forgetPoint(Tick point) {
+        Tick deliveredPoint = deliveredView == null ? Tick.ZERO : deliveredView.point();
+        if (position != null && position.point().equals(point) && !point.equals(deliveredPoint)) {
+            position = new RegionPosition(deliveredPoint, position.latestTick());
+            deliverView();
+        }
     }
 
     /** A point is synced on a majority of the relays, so the replies of any majority include a tick at or past it. */

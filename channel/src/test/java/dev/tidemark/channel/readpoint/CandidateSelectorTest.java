@@ -24,6 +24,7 @@ class CandidateSelectorTest {
 
     private final Simulation simulation = new Simulation(0);
     private final ReplicaTable table = new ReplicaTable(simulation.createLoop());
+    private Tick registerTick = Tick.ZERO;
 
     @Test
     void selectsTheNewestTickThatAllCurrentReplicasHold() {
@@ -79,6 +80,14 @@ class CandidateSelectorTest {
     }
 
     @Test
+    void goesOnWithoutADeadShardOnceTheRegisterHasPassedItsCutover() {
+        report("index-1", createReplica(2, 0, FOLLOWING, 0, 20, 21));
+        assertThat(selectTickNumber(30)).isEmpty();
+        registerTick = createTick(CUTOVER);
+        assertThat(selectTickNumber(30)).contains(21L);
+    }
+
+    @Test
     void endsACatchUpOnlyWhenTwoReplicasHaveFinished() {
         report("index-1", createReplica(1, 0, FOLLOWING, 9, 3, 9, 10));
         report("index-2", createReplica(1, 0, BACKFILLING, 0, 3));
@@ -98,7 +107,11 @@ class CandidateSelectorTest {
 
     private Optional<Long> selectTickNumber(long syncedTickNumber) {
         return new CandidateSelector(
-                        SimulatedRegion.REGION, table, CandidateSelectorTest::findCatalog, createTick(POINT))
+                        SimulatedRegion.REGION,
+                        table,
+                        CandidateSelectorTest::findCatalog,
+                        createTick(POINT),
+                        registerTick)
                 .selectCandidate(createTick(syncedTickNumber))
                 .map(Tick::number);
     }
