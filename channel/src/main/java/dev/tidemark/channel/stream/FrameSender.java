@@ -152,7 +152,8 @@ final class FrameSender {
                     }
                     return received;
                 });
-        if (credit.echoNanos() - newestEchoNanos > 0) {
+        // A subscription that a restarted source has accepted again can echo the clock of the previous process.
+        if (credit.echoNanos() - newestEchoNanos > 0 && credit.echoNanos() - lastHeardNanos <= 0) {
             newestEchoNanos = credit.echoNanos();
             minRoundTripNanos = Math.min(minRoundTripNanos, lastHeardNanos - newestEchoNanos);
             if (pacer != null) {

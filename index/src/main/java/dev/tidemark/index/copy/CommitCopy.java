@@ -48,6 +48,7 @@ public final class CommitCopy {
     private final ArrayDeque<CommitFile> remainingFiles = new ArrayDeque<>();
 
     private @Nullable Commit source;
+    private long openingId;
     private long importId = -1;
     private long nextOffset;
     private int chunksInFlight;
@@ -84,6 +85,7 @@ public final class CommitCopy {
 
     private void beginImport(CommitDescription description) {
         source = description.commit();
+        openingId = description.openingId();
         remainingFiles.addAll(description.files());
         LOG.info("Shard {} copies the commit at seqNo {} from {}", shard, source.getSeqNo(), peer.node());
         scope.submitTask(environment.executor(), storage::beginImport, id -> {
@@ -96,7 +98,8 @@ public final class CommitCopy {
         while (chunksInFlight < CHUNKS_IN_FLIGHT && !remainingFiles.isEmpty()) {
             CommitFile file = remainingFiles.element();
             int length = (int) Math.min(MAX_CHUNK_BYTES, file.length() - nextOffset);
-            FileChunkRequest request = new FileChunkRequest(shard, commit.id(), file.name(), nextOffset, length);
+            FileChunkRequest request =
+                    new FileChunkRequest(shard, openingId, commit.id(), file.name(), nextOffset, length);
             nextOffset += length;
             if (nextOffset == file.length()) {
                 remainingFiles.remove();

@@ -20,11 +20,16 @@ public final class CopyProtocol {
         }
     }
 
-    /** A commit and its files. */
-    public record CommitDescription(Commit commit, List<CommitFile> files) {}
+    /**
+     * A commit and its files.
+     *
+     * @param openingId random for each opening of the peer's replica. A commit's id is unique only within one, and the files of
+     *     a later commit with that id would be taken for the described position.
+     */
+    public record CommitDescription(long openingId, Commit commit, List<CommitFile> files) {}
 
     /** Asks for {@code length} bytes of one file of a described commit. */
-    public record FileChunkRequest(ShardId shard, long commitId, String name, long offset, int length)
+    public record FileChunkRequest(ShardId shard, long openingId, long commitId, String name, long offset, int length)
             implements Request<FileChunk> {
         @Override
         public Class<FileChunk> getResponseType() {

@@ -94,7 +94,8 @@ final class PeerRequestHandler {
         return readReplica(
                 replica,
                 services.executors().disk(),
-                () -> new CommitDescription(commit, replica.getStorage().listFiles(commit.id())));
+                () -> new CommitDescription(
+                        replica.getOpeningId(), commit, replica.getStorage().listFiles(commit.id())));
     }
 
     private CompletableFuture<FileChunk> readFileChunk(FileChunkRequest request) {
@@ -102,7 +103,8 @@ final class PeerRequestHandler {
             throw ApiException.illegalArgument("invalid offset " + request.offset() + " or length " + request.length());
         }
         Replica replica = getReplica(request.shard());
-        if (!replica.getKeeper().renewLease(request.commitId())) {
+        if (request.openingId() != replica.getOpeningId()
+                || !replica.getKeeper().renewLease(request.commitId())) {
             throw ApiException.unavailable("shard " + request.shard() + " has no commit " + request.commitId());
         }
         return readReplica(

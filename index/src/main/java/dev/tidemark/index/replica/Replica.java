@@ -49,6 +49,7 @@ final class Replica {
     private final Host host;
     private final ShardId shard;
     private final Generation generation;
+    private final long openingId;
     private final Executor diskExecutor;
     private final TaskScope scope;
     private final ShardStorage storage;
@@ -67,6 +68,7 @@ final class Replica {
         this.host = host;
         this.shard = shard;
         this.generation = generation;
+        openingId = services.context().random().nextLong();
         diskExecutor = services.executors().disk();
         scope = new TaskScope(services.context().loop(), cause -> host.failReplica(this, cause));
         storage = services.storage()
@@ -85,6 +87,10 @@ final class Replica {
 
     ShardId getShard() {
         return shard;
+    }
+
+    long getOpeningId() {
+        return openingId;
     }
 
     Layout getLayout() {

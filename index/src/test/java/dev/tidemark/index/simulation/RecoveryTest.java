@@ -7,13 +7,19 @@ import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.index.copy.CopyProtocol.CommitDescription;
+import dev.tidemark.index.copy.CopyProtocol.DescribeCommitRequest;
+import dev.tidemark.index.copy.CopyProtocol.FileChunkRequest;
+import dev.tidemark.index.store.Commit;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -281,6 +287,26 @@ class RecoveryTest {
 
         region.relay.gapDeferred = false;
         region.awaitConvergence();
+    }
+
+    @Test
+    void restoredReplicaRefusesTheFilesOfACommitThatItsPredecessorDescribed() throws IOException {
+        region.writing = false;
+        List<CommitDescription> descriptions = new ArrayList<>();
+        for (int i = 0; i < 2; i++) {
+            region.crashNode("a");
+            region.startNode("a", region.createDisk());
+            region.simulation.runFor(Duration.ofSeconds(3));
+            descriptions.add(
+                    region.callNode("a", new DescribeCommitRequest(SHARD)).join());
+        }
+        Commit commit = descriptions.getLast().commit();
+        String name = descriptions.getLast().files().getFirst().name();
+        assertThat(descriptions)
+                .map(description -> region.callNode(
+                                "a", new FileChunkRequest(SHARD, description.openingId(), commit.id(), name, 0, 1))
+                        .state())
+                .containsExactly(Future.State.FAILED, Future.State.SUCCESS);
     }
 
     @Test

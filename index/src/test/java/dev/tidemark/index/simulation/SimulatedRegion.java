@@ -23,6 +23,9 @@ import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.LiveDelayMonitor;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
@@ -100,6 +103,15 @@ final class SimulatedRegion implements AutoCloseable {
         loop.schedulePeriodically(Duration.ofMillis(300), home::appendTickIfNeeded);
         loop.schedulePeriodically(Duration.ofMillis(20), relay::advance);
         loop.schedulePeriodically(Duration.ofMillis(200), this::maybeCutOver);
+    }
+
+    /** Sends {@code request} to the index role of {@code node}, and returns the finished call. */
+    <R> CompletableFuture<R> callNode(String node, Request<R> request) {
+        CompletableFuture<R> response = network.startRole("c", Role.GATEWAY, SETTINGS)
+                .endpoint()
+                .call(new Address(node, Role.INDEX), Lane.BULK, request, Duration.ofSeconds(1));
+        awaitCondition("a response", response::isDone);
+        return response;
     }
 
     Path createDisk() {

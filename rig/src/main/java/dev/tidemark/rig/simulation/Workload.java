@@ -78,7 +78,11 @@ final class Workload {
     }
 
     void beginRebuild(String name, String source, String cutover) {
-        String body = "{" + drawSettings() + ",\"source\":\"" + source + "\",\"cutover\":\"" + cutover + "\"}";
+        beginRebuild(name, drawSettings(), source, cutover);
+    }
+
+    void beginRebuild(String name, String settings, String source, String cutover) {
+        String body = "{" + settings + ",\"source\":\"" + source + "\",\"cutover\":\"" + cutover + "\"}";
         callHome(new BeginRebuildRequest(name, body.getBytes(UTF_8)));
     }
 

@@ -17,7 +17,7 @@ class RegionScaleTest {
 
     @Test
     void limitsTheRateAndSizeOfStatuses() {
-        SimulatedCluster cluster = new SizedRegion(60, 1, 12, 5).startCluster(1, this::recordMessage);
+        SimulatedCluster cluster = new SizedRegion(60, 1, 12, 5).startLoadedCluster(1, this::recordMessage);
         messages.clear();
         cluster.getSimulation().runFor(Duration.ofSeconds(1));
         List<RegionStatus> statuses = listMessages(RegionStatus.class).stream()
@@ -32,7 +32,7 @@ class RegionScaleTest {
 
     @Test
     void limitsTheExchangesOfAllGateways() {
-        SimulatedCluster cluster = new SizedRegion(1, 20, 1, 1).startCluster(1, this::recordMessage);
+        SimulatedCluster cluster = new SizedRegion(1, 20, 1, 1).startLoadedCluster(1, this::recordMessage);
         List<GatewayNode> gateways = SimulatedCluster.listGateways(cluster.listNodes(SizedRegion.NAME));
         messages.clear();
         for (int i = 0; i < 200; i++) {

@@ -41,7 +41,7 @@ class RestartedReplicaTest {
     @ParameterizedTest
     @MethodSource("generateSeeds")
     void neitherFailsAReadNorDelaysThePoint(long seed) {
-        cluster = new SizedRegion(4, 1, 4, 2).startCluster(seed, Defect.NONE);
+        cluster = new SizedRegion(4, 1, 4, 2).startLoadedCluster(seed, Defect.NONE);
         restartedNode = listIndexNodes().getFirst();
         DiskFaults diskFaults = new DiskFaults(cluster);
         if (seed % 4 < 2) {

@@ -17,7 +17,7 @@ import java.util.Map;
 record SizedRegion(int indexNodeCount, int gatewayCount, int shardCount, int copyCount) {
     static final String NAME = "eu";
 
-    /** Returns the cluster once its index is served under the workload. */
+    /** Returns the cluster once its index exists. */
     SimulatedCluster startCluster(long seed, Defect defect) {
         List<NodeSpec> nodes = new ArrayList<>();
         addNodes(nodes, "home", "node", 3, List.of(Role.LOG, Role.RELAY, Role.INDEX, Role.GATEWAY));
@@ -37,6 +37,12 @@ record SizedRegion(int indexNodeCount, int gatewayCount, int shardCount, int cop
         assertThat(cluster.awaitResult(
                         gateway.callHome(new CreateIndexRequest(Workload.MAIN_INDEX, body.getBytes(UTF_8)))))
                 .isPresent();
+        return cluster;
+    }
+
+    /** Returns the cluster once it has run under the workload for some time. */
+    SimulatedCluster startLoadedCluster(long seed, Defect defect) {
+        SimulatedCluster cluster = startCluster(seed, defect);
         new Workload(cluster).startClients();
         cluster.getSimulation().runFor(Duration.ofSeconds(3));
         return cluster;
