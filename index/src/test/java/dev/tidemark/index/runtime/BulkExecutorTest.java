@@ -85,11 +85,11 @@ class BulkExecutorTest {
         StepExecutor steps = new StepExecutor(loop, executors, () -> !serving);
         steps.execute(() -> {});
         serving = false;
-        for (int stepMillis : new int[] {100, 900, 100}) {
+        for (int stepMillis : new int[] {100, 600, 5_900, 200}) {
             simulation.runFor(Duration.ofMillis(stepMillis));
             steps.execute(() -> {});
         }
-        assertThat(pools).containsExactly("live", "background", "live", "background");
+        assertThat(pools).containsExactly("live", "background", "live", "live", "background");
     }
 
     @Test
