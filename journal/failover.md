@@ -67,7 +67,7 @@ acknowledgement of a write that was sent after the fault. All times are in ms fr
 | --- | --- | --- | --- |
 | Detection | 400 to 1,000, from Ratis's source | A follower sleeps 400 to 500 ms, and only then looks at the silence. A refused campaign starts the wait again. | `LeaderWatchdog` looks every 50 ms. Followers campaign in turn, 100 ms apart, and only if the leader also misses the transport's heartbeats. |
 | Pre-vote and vote | 20 warm, up to 300 cold | Followers connect to each other only to campaign. The first connection of a process took 90 to 230 ms, so the second follower campaigned too. | `VoteConnections` keeps them open. |
-| First commit of the term | 50 to 100 | | |
+| First commit of the term | 50 to 130 | | |
 | First write | 10 to 60 warm, 150 to 700 cold | A follower has never loaded the sequencer, the validation or the request's decoder. | `LeaderWarmUp` runs 450 writes through a private leader at start. |
 
 Old (`d455522`) and new alternately, three fresh clusters each, at a load of 57 to 77. The new build also had that half
