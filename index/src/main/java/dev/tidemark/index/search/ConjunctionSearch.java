@@ -1,5 +1,6 @@
 package dev.tidemark.index.search;
 
+import dev.tidemark.index.search.cache.Batches;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
 import dev.tidemark.index.search.cache.CachedSegment;
@@ -159,7 +160,7 @@ final class ConjunctionSearch {
             for (int i = 1; i < rarestFirst.length && count > 0; i++) {
                 count = rarestFirst[i].retainDocuments(docIds, count);
             }
-            count = liveDocs == null ? count : retainLiveDocuments(liveDocs, count);
+            count = liveDocs == null ? count : Batches.retainLive(docIds, count, liveDocs);
             for (int i = 0; i < query.getRanges().size() && count > 0; i++) {
                 ranges = ranges == null ? openRanges(segment) : ranges;
                 count = ranges[i].retainDocuments(docIds, count);
@@ -185,17 +186,6 @@ final class ConjunctionSearch {
             sorted[position] = cursor;
         }
         return sorted;
-    }
-
-    private int retainLiveDocuments(Bits liveDocs, int count) {
-        int[] batch = docIds;
-        int retainedCount = 0;
-        for (int i = 0; i < count; i++) {
-            int docId = batch[i];
-            batch[retainedCount] = docId;
-            retainedCount += liveDocs.get(docId) ? 1 : 0;
-        }
-        return retainedCount;
     }
 
     private CachedSegment.BatchFilter[] openRanges(CachedSegment segment) throws IOException {
