@@ -87,6 +87,7 @@ public final class RegionReadExecutor implements RegionReader {
         private final long startNanoTime = context.loop().getNanoTime();
         private final CompletableFuture<ReadResult<T>> result = new CompletableFuture<>();
         private final AtomicBoolean hedged = new AtomicBoolean();
+        private final AtomicBoolean retried = new AtomicBoolean();
 
         Read(FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation) {
             this.demand = demand;
@@ -136,7 +137,7 @@ public final class RegionReadExecutor implements RegionReader {
                 result.complete(new ReadResult.Failure<>(point, error));
             } else if (!(failure instanceof ReplicaUnavailableException)) {
                 result.completeExceptionally(failure);
-            } else if (!retryWithin(RETRY_TIMEOUT.plus(demand.timeout()))) {
+            } else if (!retryWithin(RETRY_TIMEOUT.plus(demand.timeout())) && !retryOnce()) {
                 String reason =
                         "no replica can answer at watermark " + point.tick().seqNo() + ": " + failure.getMessage();
                 result.complete(new ReadResult.Failure<>(
@@ -175,9 +176,19 @@ public final class RegionReadExecutor implements RegionReader {
             if (age.compareTo(timeout) >= 0) {
                 return false;
             }
+            retried.set(true);
             long delayNanos = Math.clamp(age.toNanos() / 32, RETRY_DELAY.toNanos(), MAX_RETRY_DELAY.toNanos());
             context.loop().schedule(Duration.ofNanos(delayNanos), this::startAttempt);
             return true;
+        }
+
+        /** A read whose first attempt was stalled past the timeout has failed only because its tick has been released. */
+        private boolean retryOnce() {
+            boolean first = retried.compareAndSet(false, true);
+            if (first) {
+                context.loop().execute(this::startAttempt);
+            }
+            return first;
         }
 
         private ReadPoint describePoint(ObservedPoint observed, Catalog catalog) {

@@ -25,6 +25,9 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 class ReadFailuresTest {
+    /** Unlike a search for all documents, it uses the searcher when it executes. */
+    private static final String WEIGHTED_SEARCH = "{'query': {'exists': {'field': 'n'}}}";
+
     private static final String VALID_SEARCH = """
             {'query': {'bool': {'must': [{'match': {'t': {'query': 'a b', 'operator': 'or', 'minimum_should_match': '1<50%'}}},
                                          {'multi_match': {'query': 'a', 'fields': ['t^2', 'k'], 'type': 'cross_fields', 'tie_breaker': 0.5}}],
@@ -135,9 +138,9 @@ class ReadFailuresTest {
             searcherUseCount.incrementAndGet();
             release.join();
         };
-        CompletableFuture<ReadResponse> running = fixture.startSearch("{}");
+        CompletableFuture<ReadResponse> running = fixture.startSearch(WEIGHTED_SEARCH);
         await().until(() -> searcherUseCount.get() == 1);
-        CompletableFuture<ReadResponse> queued = fixture.startSearch("{}");
+        CompletableFuture<ReadResponse> queued = fixture.startSearch(WEIGHTED_SEARCH);
 
         assertError("{}", 429, "search.queue_size");
         queued.cancel(false);
@@ -157,7 +160,7 @@ class ReadFailuresTest {
             searcherUseCount.incrementAndGet();
             release.join();
         };
-        CompletableFuture<ReadResponse> running = fixture.startSearch("{}");
+        CompletableFuture<ReadResponse> running = fixture.startSearch(WEIGHTED_SEARCH);
         await().until(() -> searcherUseCount.get() == 1);
         running.cancel(false);
         release.complete(null);

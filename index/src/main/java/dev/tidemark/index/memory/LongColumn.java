@@ -10,6 +10,11 @@ final class LongColumn {
     private int[] starts = new int[1];
 
     private long[] values = new long[0];
+
+    /** The lowest and the highest of each complete block of {@link MemoryReader#BLOCK_SIZE} values. */
+    private long[] blockMinima = new long[0];
+
+    private long[] blockMaxima = new long[0];
     private int endDocId;
     private int docCount;
 
@@ -29,10 +34,26 @@ final class LongColumn {
         values = allocator.ensureLength(values, valueCount + 1);
         values[valueCount] = value;
         starts[endDocId] = valueCount + 1;
+        if ((valueCount + 1) % MemoryReader.BLOCK_SIZE == 0) {
+            summarizeBlock(valueCount / MemoryReader.BLOCK_SIZE);
+        }
+    }
+
+    private void summarizeBlock(int block) {
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        for (int index = block * MemoryReader.BLOCK_SIZE; index < (block + 1) * MemoryReader.BLOCK_SIZE; index++) {
+            minimum = Math.min(minimum, values[index]);
+            maximum = Math.max(maximum, values[index]);
+        }
+        blockMinima = allocator.ensureLength(blockMinima, block + 1);
+        blockMaxima = allocator.ensureLength(blockMaxima, block + 1);
+        blockMinima[block] = minimum;
+        blockMaxima[block] = maximum;
     }
 
     View createView() {
-        return new View(starts, values, endDocId, docCount);
+        return new View(starts, values, blockMinima, blockMaxima, endDocId, docCount);
     }
 
     /**
@@ -41,9 +62,15 @@ final class LongColumn {
      * @param docCount the documents that have a value
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record View(int[] starts, long[] values, int endDocId, int docCount) {
+    record View(int[] starts, long[] values, long[] blockMinima, long[] blockMaxima, int endDocId, int docCount) {
         int getValueCount() {
             return starts[endDocId];
+        }
+
+        /** Returns nothing unless the index of each value is its doc id. */
+        long[] listBlockExtremes(boolean maxima) {
+            boolean dense = getValueCount() == docCount && docCount == endDocId;
+            return Arrays.copyOf(maxima ? blockMaxima : blockMinima, dense ? docCount / MemoryReader.BLOCK_SIZE : 0);
         }
 
         int getStartIndex(int docId) {

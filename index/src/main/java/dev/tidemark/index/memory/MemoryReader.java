@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The documents of a {@link MemorySegment} at one moment, without deletions. Thread-safe. */
 public final class MemoryReader extends LeafReader {
+    public static final int BLOCK_SIZE = 64;
+
     private final Map<String, MemoryField.View> fields;
     private final DocumentOrder order;
     private final FieldInfos fieldInfos;
@@ -52,6 +54,12 @@ public final class MemoryReader extends LeafReader {
     public CodecReader sortForFlush(@Nullable Bits liveDocs, Sort sort) throws IOException {
         return SlowCodecReaderWrapper.wrap(
                 new MemoryReader(fields, DocumentOrder.createSortedOrder(this, liveDocs, sort)));
+    }
+
+    /** Returns the highest or lowest value of a numeric field in the first few, or all, blocks of {@link #BLOCK_SIZE} documents. */
+    public long[] listBlockExtremes(String name, boolean maxima) {
+        MemoryField.View field = fields.get(name);
+        return field == null || order.isSorted() ? new long[0] : field.values().listBlockExtremes(maxima);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.index.search.cache.Batches;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
+import dev.tidemark.index.search.cache.Batches;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapPostings;
 import dev.tidemark.index.search.cache.TermCursor;
@@ -112,10 +112,7 @@ final class ConjunctionSearch {
     }
 
     private void readSegment(int segmentIndex, IORunnable read) {
-        ShardReadException.readShard(segments.get(segmentIndex).view().getShard(), () -> {
-            read.run();
-            return null;
-        });
+        segments.get(segmentIndex).runRead(read);
     }
 
     /** Lowers {@code postingCounts} to the term's document frequencies. Scores need those from every segment. */

@@ -125,9 +125,17 @@ final class NodeSearch {
         Conjunction conjunction = Conjunction.fromQuery(query);
         HitSelector selector = conjunction == null
                 ? null
-                : hits.createSelector(conjunction.getScoredTerms().isEmpty());
+                : hits.createSelector(
+                        conjunction.getScoredTerms().isEmpty() ? Float.valueOf(conjunction.getConstantScore()) : null);
         if (conjunction == null || selector == null) {
             return false;
+        }
+        if (conjunction.matchesAll()) {
+            boolean stopsEarly = aggregations == null && selector.followsIndexSort();
+            if (stopsEarly) {
+                new MatchAllSearch(segments, selector, conjunction.getConstantScore()).collectMatches(hits);
+            }
+            return stopsEarly;
         }
         String sortField = schema.getSortKeys().isEmpty()
                 ? ""
@@ -140,13 +148,10 @@ final class NodeSearch {
     private void collectAggregations(Query query, AggregationCollector aggregations) {
         Weights weights = new Weights(query, ScoreMode.COMPLETE_NO_SCORES);
         for (Segment segment : segments) {
-            readShard(segment.view().getShard(), () -> {
-                segment.collectMatches(
-                        weights.getWeight(segment),
-                        aggregations.createLeafCollector(segment.data(), deadline::throwIfExpired),
-                        deadline);
-                return segment;
-            });
+            segment.runRead(() -> segment.collectMatches(
+                    weights.getWeight(segment),
+                    aggregations.createLeafCollector(segment.data(), deadline::throwIfExpired),
+                    deadline));
         }
     }
 
@@ -184,10 +189,7 @@ final class NodeSearch {
         for (RankedSegment ranked : ranking) {
             boolean competitive = hits.isCompetitive(ranked.bestValue());
             if (competitive || !hits.isCountComplete()) {
-                readShard(segments.get(ranked.index()).view().getShard(), () -> {
-                    collectSegment(ranked.index(), competitive, weights, hits);
-                    return ranked;
-                });
+                segments.get(ranked.index()).runRead(() -> collectSegment(ranked.index(), competitive, weights, hits));
             }
         }
     }

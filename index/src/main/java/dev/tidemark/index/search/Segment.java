@@ -15,6 +15,7 @@ import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,14 @@ record Segment(ShardView view, LeafReaderContext leaf, CachedSegment data) {
             }
         }
         return segments;
+    }
+
+    /** Runs {@code read}, and attributes its I/O errors to this segment's shard. */
+    void runRead(IORunnable read) {
+        ShardReadException.readShard(view.getShard(), () -> {
+            read.run();
+            return this;
+        });
     }
 
     /** Passes the live matches of {@code weight} to {@code collector}, until that terminates. */

@@ -13,6 +13,7 @@ import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.ShardView;
+import dev.tidemark.index.memory.MemorySegment;
 import dev.tidemark.index.search.cache.SegmentCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,7 +40,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Compares searches through the cache, and conjunctions without it, with Lucene's execution on the same readers. */
 class SegmentCacheTest {
     private static final Layout LAYOUT = Layouts.parseLayout(Json.MAPPER.readTree("""
-            {"settings": {"number_of_shards": 2, "sort.field": "created", "sort.order": "desc"},
+            {"settings": {"number_of_shards": 3, "sort.field": "created", "sort.order": "desc"},
              "mappings": {"properties": {"title": {"type": "text"}, "brand": {"type": "keyword"},
                "tags": {"type": "keyword"}, "price": {"type": "double"}, "sizes": {"type": "long"},
                "created": {"type": "date"}}}}"""), null, Settings.DEFAULTS);
@@ -66,6 +67,7 @@ class SegmentCacheTest {
     private final Random random = new Random(1);
     private final ThreadEventLoop loop = new ThreadEventLoop("segment-cache-test");
     private final List<IndexWriter> writers = new ArrayList<>();
+    private final MemorySegment memory = new MemorySegment(Schema.of(LAYOUT).getAnalyzer());
     private long nanoTime;
     private int seqNo;
 
@@ -80,11 +82,11 @@ class SegmentCacheTest {
         }
     }
 
-    /** The second shard's segments are unsorted, as in-memory segments are. */
+    /** The second shard's segments are unsorted. The third shard is an in-memory segment, and has no writer. */
     @BeforeEach
     void openWriters() throws IOException {
         Schema schema = Schema.of(LAYOUT);
-        for (int shard = 0; shard < LAYOUT.shardCount(); shard++) {
+        for (int shard = 0; shard < 2; shard++) {
             IndexWriterConfig config =
                     new IndexWriterConfig(schema.getAnalyzer()).setMergeScheduler(new SerialMergeScheduler());
             writers.add(new IndexWriter(
@@ -114,7 +116,7 @@ class SegmentCacheTest {
                 ticks.removeFirst().forEach(ShardView::close);
             }
             for (int i = 0; i < 80; i++) {
-                List<ShardView> views = pickElement(ticks).subList(0, 1 + random.nextInt(2));
+                List<ShardView> views = pickElement(ticks).subList(0, Math.min(3, 1 + random.nextInt(5)));
                 String template = createSearch();
                 // A prohibited clause keeps a query from being a conjunction, and this one changes nothing else.
                 String expected = executeSearch(template.formatted("{'match_none': {}}"), views, disabled);
@@ -161,8 +163,13 @@ class SegmentCacheTest {
                 source.withArrayProperty("sizes").add(random.nextInt(20) - 10);
             }
             Put put = new Put(++seqNo, 1, "id" + id, 1, Json.MAPPER.writeValueAsBytes(source));
-            writer.updateDocument(
-                    StoredDocuments.createIdTerm(put.id()), Schema.of(LAYOUT).createDocument(put));
+            if (id % 11 == 0) {
+                memory.addDocument(Schema.of(LAYOUT).createDocument(put));
+            } else {
+                writer.updateDocument(
+                        StoredDocuments.createIdTerm(put.id()),
+                        Schema.of(LAYOUT).createDocument(put));
+            }
         }
     }
 
@@ -173,6 +180,7 @@ class SegmentCacheTest {
             searcher.setQueryCache(null);
             views.add(new View(new ShardId(1, 1, views.size()), LAYOUT, searcher));
         }
+        views.add(new View(new ShardId(1, 1, views.size()), LAYOUT, new IndexSearcher(memory.openReader())));
         return views;
     }
 
@@ -190,7 +198,8 @@ class SegmentCacheTest {
     }
 
     private String createClauses(int clauseCount) {
-        return Stream.generate(() -> switch (random.nextInt(9)) {
+        return Stream.generate(() -> switch (random.nextInt(12)) {
+                    case 5, 6, 7 -> "{'match_all': {}}";
                     case 0 -> "{'term': {'brand': 'b%d'}}".formatted(pickSkewed(45));
                     case 1 -> "{'term': {'tags': 't%d'}}".formatted(pickSkewed(9));
                     case 2 ->

@@ -1,8 +1,10 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.Term;
@@ -38,6 +40,13 @@ public final class CachedSegment {
     /** Returns the copy of a numeric field's values, or of a keyword field's ordinals. */
     public @Nullable HeapColumn findColumn(String fieldName) throws IOException {
         return entries == null ? null : (HeapColumn) entries.findCopy(this, fieldName, true);
+    }
+
+    /** See {@link MemoryReader#listBlockExtremes}; other segments have none. */
+    public long[] listBlockExtremes(String fieldName, boolean maxima) {
+        return FilterLeafReader.unwrap(reader) instanceof MemoryReader memory
+                ? memory.listBlockExtremes(fieldName, maxima)
+                : new long[0];
     }
 
     public @Nullable HeapPostings findPostings(String fieldName) throws IOException {

@@ -7,12 +7,13 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query that requires all of some terms and numeric ranges, with at least one term and no boost. Its score is the sum
+ * A query that requires all of some terms and numeric ranges, without a boost. It has a term if it has a range. Its score is the sum
  * of the scored terms' scores and of 1 for each constant-score clause, which Lucene also adds as doubles.
  */
 public final class Conjunction {
@@ -37,7 +38,10 @@ public final class Conjunction {
         int termCount = conjunction.scoredTerms.size() + conjunction.filterTerms.size();
         // Lucene enforces the clause limit, and counts a range twice.
         int maxClauseCount = Math.min(MAX_CLAUSE_COUNT, IndexSearcher.getMaxClauseCount() / 2);
-        return termCount > 0 && termCount + conjunction.ranges.size() <= maxClauseCount ? conjunction : null;
+        return (termCount > 0 || conjunction.ranges.isEmpty())
+                        && termCount + conjunction.ranges.size() <= maxClauseCount
+                ? conjunction
+                : null;
     }
 
     public List<Term> getScoredTerms() {
@@ -50,6 +54,10 @@ public final class Conjunction {
 
     public List<Range> getRanges() {
         return ranges;
+    }
+
+    public boolean matchesAll() {
+        return scoredTerms.isEmpty() && filterTerms.isEmpty();
     }
 
     public int getConstantScore() {
@@ -65,6 +73,10 @@ public final class Conjunction {
                         && scoredTerms.size() < MAX_CLAUSE_COUNT
                         && scoredTerms.add(term.getTerm());
             case TermQuery term -> filterTerms.add(term.getTerm());
+            case MatchAllDocsQuery _ -> {
+                constantScore += scored ? 1 : 0;
+                yield true;
+            }
             case NumericRangeQuery range -> {
                 constantScore += scored ? 1 : 0;
                 yield ranges.add(range.range);

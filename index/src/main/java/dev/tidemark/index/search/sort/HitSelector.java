@@ -1,10 +1,13 @@
 package dev.tidemark.index.search.sort;
 
+import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.LongHeap;
@@ -22,7 +25,12 @@ public final class HitSelector {
     private final TopHitsCollector hits;
     private final HitOrder order;
     private final int capacity;
-    private final boolean constantScore;
+    private final @Nullable Float constantScore;
+
+    /** The first column; the second if that is a number and the first is a constant score. */
+    private final SortColumn keyColumn;
+
+    private final boolean keyIsScore;
     private final LongHeap bestKeys;
     private final List<SegmentSelector> pendingSegments = new ArrayList<>();
     private long[] pendingKeys = new long[256];
@@ -33,27 +41,53 @@ public final class HitSelector {
     /** At least {@code capacity} matches have this key or a higher one, so a lower key cannot be among the best. */
     private long threshold = Long.MIN_VALUE;
 
-    /** {@code constantScore} promises that all matches have the same score. */
-    HitSelector(TopHitsCollector hits, HitOrder order, int capacity, boolean constantScore) {
+    /** {@code constantScore} is the score of every match, if they all have the same. */
+    HitSelector(TopHitsCollector hits, HitOrder order, int capacity, @Nullable Float constantScore) {
         this.hits = hits;
         this.order = order;
         this.capacity = capacity;
         this.constantScore = constantScore;
+        boolean skipsScore = constantScore != null && order.isScoreFirst() && !(order.columns[1] instanceof TermColumn);
+        keyColumn = order.columns[skipsScore ? 1 : 0];
+        keyIsScore = order.isScoreFirst() && !skipsScore;
         bestKeys = new LongHeap(Math.max(1, capacity));
     }
 
     public boolean needsScores() {
-        return capacity > 0 && order.isScoreFirst();
+        return capacity > 0 && keyIsScore;
     }
 
     /** Returns whether the best matches of a sorted segment are its first. */
     public boolean followsIndexSort() {
-        return order.indexOrder || (order.relevanceOrder && constantScore);
+        return order.indexOrder || (order.relevanceOrder && constantScore != null);
     }
 
-    /** The selector of the previous segment must not be used after this call. */
+    /** The previous result must not be used after this call. An unsorted segment may be opened once for each part. */
     public SegmentSelector openSegment(CachedSegment segment, int segmentIndex) {
         return new SegmentSelector(segment, segmentIndex);
+    }
+
+    /** Returns a test of whether a {@linkplain CachedSegment#listBlockExtremes block} can still have one of the best hits. */
+    public IntPredicate createBlockFilter(CachedSegment segment) {
+        long[] bestValues = switch (keyColumn) {
+            case SortColumn.Numeric column ->
+                segment.listBlockExtremes(column.field().getName(), column.descending());
+            case SortColumn.SeqNo column ->
+                segment.listBlockExtremes(StoredDocuments.SEQ_NO_FIELD, column.descending());
+            default -> new long[0];
+        };
+        return block -> block >= bestValues.length || encodeKey(bestValues[block]) >= threshold;
+    }
+
+    private long encodeKey(long value) {
+        return keyColumn.descending() ? value : ~value;
+    }
+
+    private float decodeScore(long key) {
+        if (keyIsScore) {
+            return NumericUtils.sortableIntToFloat((int) key);
+        }
+        return order.isScoreFirst() ? Objects.requireNonNull(constantScore) : Float.NaN;
     }
 
     /** Returns whether {@link #flushCandidates} should be called before the next batch, to bound the memory. */
@@ -130,14 +164,13 @@ public final class HitSelector {
         }
 
         private long readKey(int docId, double score) throws IOException {
-            if (order.isScoreFirst()) {
+            if (keyIsScore) {
                 return NumericUtils.floatToSortableInt((float) score);
             }
             if (values == null) {
-                values = (SortColumn.LongReader) order.columns[0].openReader(segment, TopHitsCollector.NO_SCORER);
+                values = (SortColumn.LongReader) keyColumn.openReader(segment, TopHitsCollector.NO_SCORER);
             }
-            long value = values.readLong(docId);
-            return order.columns[0].descending() ? value : ~value;
+            return encodeKey(values.readLong(docId));
         }
 
         private void addCandidate(int docId, long key) {
@@ -167,8 +200,8 @@ public final class HitSelector {
                 long key = pendingKeys[i];
                 if (key >= minimumKey) {
                     collector = collector == null ? hits.createLeafCollector(segment, segmentIndex, true) : collector;
-                    float score = order.isScoreFirst() ? NumericUtils.sortableIntToFloat((int) key) : Float.NaN;
-                    if (!collector.offerDocument(pendingDocIds[i], score) && tiesBreakByDocId) {
+
+                    if (!collector.offerDocument(pendingDocIds[i], decodeScore(key)) && tiesBreakByDocId) {
                         minimumKey = key + 1;
                     }
                 }

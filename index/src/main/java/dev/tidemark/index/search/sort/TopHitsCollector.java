@@ -81,7 +81,7 @@ public final class TopHitsCollector {
     }
 
     /** Returns a selector of this collector's candidates, or null if every match needs more than its first sort value. */
-    public @Nullable HitSelector createSelector(boolean constantScore) {
+    public @Nullable HitSelector createSelector(@Nullable Float constantScore) {
         boolean supported = order.searchAfter == null
                 && (order.isScoreFirst() || !needsScores)
                 && !(order.columns[0] instanceof TermColumn);

@@ -1,0 +1,74 @@
+package dev.tidemark.index.search;
+
+import dev.tidemark.index.memory.MemoryReader;
+import dev.tidemark.index.search.cache.Batches;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.sort.HitSelector;
+import dev.tidemark.index.search.sort.TopHitsCollector;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.IORunnable;
+
+/** Finds the first of all documents in index sort order, reading only a few blocks of each segment. Not thread-safe. */
+final class MatchAllSearch {
+    private static final int BLOCK_SIZE = MemoryReader.BLOCK_SIZE;
+
+    private final List<Segment> segments;
+    private final HitSelector selector;
+    private final int[] docIds = new int[BLOCK_SIZE];
+    private final double[] scores = new double[BLOCK_SIZE];
+
+    /** {@code selector} must {@linkplain HitSelector#followsIndexSort follow the index sort}. */
+    MatchAllSearch(List<Segment> segments, HitSelector selector, int score) {
+        this.segments = segments;
+        this.selector = selector;
+        Arrays.fill(scores, score);
+    }
+
+    void collectMatches(TopHitsCollector hits) {
+        for (int i = 0; i < segments.size(); i++) {
+            int segmentIndex = i;
+            CachedSegment segment = segments.get(i).data();
+            hits.addHitCount(segment.getReader().numDocs());
+            segments.get(i).runRead(() -> collectSegment(segment, segmentIndex));
+        }
+        selector.flushCandidates(this::readSegment);
+    }
+
+    private void readSegment(int segmentIndex, IORunnable read) {
+        segments.get(segmentIndex).runRead(read);
+    }
+
+    private void collectSegment(CachedSegment segment, int segmentIndex) throws IOException {
+        int blockCount = Math.ceilDiv(segment.getReader().maxDoc(), BLOCK_SIZE);
+        HitSelector.SegmentSelector candidates = selector.openSegment(segment, segmentIndex);
+        if (segment.isSorted() || !candidates.isCompetitive()) {
+            for (int block = 0; block < blockCount && candidates.isCompetitive(); block++) {
+                addBlock(segment, block, candidates);
+            }
+            return;
+        }
+        // Under the usual sort by descending date, the last blocks are the best and let the others be skipped.
+        IntPredicate competitiveBlocks = selector.createBlockFilter(segment);
+        for (int block = blockCount - 1; block >= 0; block--) {
+            if (competitiveBlocks.test(block)) {
+                addBlock(segment, block, selector.openSegment(segment, segmentIndex));
+            }
+        }
+    }
+
+    private void addBlock(CachedSegment segment, int block, HitSelector.SegmentSelector candidates) throws IOException {
+        int count = Math.min(BLOCK_SIZE, segment.getReader().maxDoc() - block * BLOCK_SIZE);
+        for (int i = 0; i < count; i++) {
+            docIds[i] = block * BLOCK_SIZE + i;
+        }
+        Bits liveDocs = segment.getReader().getLiveDocs();
+        candidates.addMatches(docIds, liveDocs == null ? count : Batches.retainLive(docIds, count, liveDocs), scores);
+        if (selector.isFull()) {
+            selector.flushCandidates(this::readSegment);
+        }
+    }
+}
