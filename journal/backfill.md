@@ -85,3 +85,14 @@ There are now two directed cases for it, and both fail without the rescan.
 | CirrusSearch | Swaps, then replays. | Replays, then swaps, so no result goes backward. |
 | Vespa | Reindexes in place, and tombstones expire. | Two generations cost twice the disk, but no query sees a mix. |
 | nrtsearch | Replicas always copy segments. | Segments are copied only to restore a replica, and never over the WAN. |
+
+## Live puts are left to the chunks that are still to come
+On separate machines a local rebuild of only 2 million listings took 150 to 340 s beside 30,000 writes/s. In a profile of
+a node, the backfill had 11% of the samples. The new generation's *live* records had 33% and most of the 22% of merges:
+they go through `IndexWriter.updateDocument`, for the whole shard from the first second, and each progress commit flushed
+them. The limit on bulk CPU then left the backfill its guaranteed tenth.
+
+A hash that has not been requested yet will be read at a later mark, so its live puts are now skipped. This replaces
+observation 1 above for puts: a chunk's put is applied unless the id is among the recent ones. On average it halves the live
+work. Skipping deletes too would be wrong, and the model shows it (`NO_EARLY_DELETES`): after a restart a pending range can
+hold documents, and a local chunk has no tombstone for them. Progress commits also back off from 5 to 30 s.

@@ -3,9 +3,9 @@
  *
  * The model covers every history of N puts and deletes on two keys. A record's version is its seq_no, every position
  * is a tick, and a slice is one key. The shard starts empty or as an exact old state, and subscribes at any later
- * position. Live records overwrite without a comparison. A chunk may be read at any position of its source, and is
- * indexed at any time after its acceptance. The shard may commit at any moment, crash once, and miss GAPS intervals
- * of the live stream.
+ * position. Live records overwrite without a comparison, but a put of a key that is not yet requested is skipped. A
+ * chunk may be read at any position of its source, and is indexed at any time after its acceptance. The shard may
+ * commit at any moment, crash once, and miss GAPS intervals of the live stream.
  *
  * Checked: whenever no slice is pending, the shard equals home's state at the shard's position.
  *
@@ -16,7 +16,8 @@
  *   NO_CURSOR_ORDER    the cursor passes a slice that is not indexed yet
  *   NO_RESCAN          after a gap, the keys before the cursor are not scanned again
  *   NO_DURABLE_SINCE   a commit does not store since per range
- *   NO_LIVE_FROM_RESET a gap does not move the position after which the live stream is known to be complete
+ *   NO_LIVE_FROM_RESET a gap does not move the position after which the live stream has applied every delete
+ *   NO_EARLY_DELETES   a delete of a key that is not yet requested is skipped too
  *   NO_TOMBSTONE_NEED  a shard that holds documents may use the local source, which has no tombstones
  * WITNESS asserts that no run completes after a crash and a gap, and must be violated.
  */
@@ -90,9 +91,16 @@ inline finish_step() {
 
 inline apply_live_record() {
   shard.position++;
-  write_record(shard.position);
-#ifndef NO_RECENT_IDS
   key = record_key[shard.position];
+  if
+#ifdef NO_EARLY_DELETES
+  :: key >= shard.cursor && slice[key] == UNREQUESTED
+#else
+  :: key >= shard.cursor && slice[key] == UNREQUESTED && !is_delete[shard.position]
+#endif
+  :: else -> write_record(shard.position)
+  fi;
+#ifndef NO_RECENT_IDS
   recent[key] = (slice[key] == REQUESTED || slice[key] == ACCEPTED -> shard.position : 0);
 #endif
 }
@@ -120,7 +128,8 @@ inline accept_chunk() {
 
 inline index_chunk() {
   if
-  :: chunk_record[key] > recent[key] && chunk_record[key] <= shard.live_from -> write_record(chunk_record[key])
+  :: chunk_record[key] > recent[key] && (!is_delete[chunk_record[key]] || chunk_record[key] <= shard.live_from) ->
+     write_record(chunk_record[key])
   :: else
   fi;
   slice[key] = INDEXED; chunk_record[key] = 0; recent[key] = 0

@@ -121,10 +121,11 @@ public final class Backfill {
     public ApplyStep.RecordSink beginLiveStep(long endSeqNo) {
         dispatchedSeqNo = endSeqNo;
         // A later request has a minimum mark of at least endSeqNo, so only the current slices can miss these records.
-        HashRange requestedRange = slices.isEmpty()
-                ? new HashRange(0, 0)
-                : new HashRange(
-                        slices.getFirst().range.start(), slices.getLast().range.end());
+        long cursor = progress.isComplete()
+                ? HashRange.HASH_COUNT
+                : progress.pendingRanges().getFirst().range().start();
+        HashRange requestedRange = new HashRange(
+                cursor, slices.isEmpty() ? cursor : slices.getLast().range.end());
         return record -> writer.applyLiveRecord(record, requestedRange);
     }
 

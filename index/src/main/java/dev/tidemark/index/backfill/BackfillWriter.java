@@ -38,9 +38,16 @@ final class BackfillWriter {
         }
     }
 
-    /** Applies a live record. No chunk outside {@code requestedRange} can have a mark before the record. */
+    /**
+     * Applies a live record. The hashes before {@code requestedRange} are complete. Those after it will be read at a mark
+     * past the record, so a put is left to that chunk. A delete is not, because a local chunk has no tombstones.
+     */
     void applyLiveRecord(DocumentRecord record, HashRange requestedRange) throws IOException {
-        if (requestedRange.contains(HashRange.hashId(record.id()))) {
+        long hash = HashRange.hashId(record.id());
+        if (hash >= requestedRange.end() && record instanceof DocumentRecord.Put) {
+            return;
+        }
+        if (requestedRange.contains(hash)) {
             // After this block a chunk's record for the id has either been written already or will be skipped.
             synchronized (getLock(record)) {
                 recentSeqNos.put(record.id(), record.seqNo());
@@ -57,13 +64,14 @@ final class BackfillWriter {
             DocumentRecord document = (DocumentRecord) record;
             boolean isPut = document instanceof DocumentRecord.Put;
             documentCount += isPut ? 1 : 0;
-            // The live stream has applied every record after liveFromSeqNo, and an empty shard needs no tombstone.
-            if (document.seqNo() > liveFromSeqNo || (startedEmpty && !isPut)) {
+            // The live stream has applied every delete after liveFromSeqNo, and an empty shard needs no earlier one.
+            boolean changedSinceStart = document.seqNo() > liveFromSeqNo;
+            if (!isPut && (changedSinceStart || startedEmpty)) {
                 continue;
             }
             synchronized (getLock(document)) {
                 if (recentSeqNos.getOrDefault(document.id(), 0L) < document.seqNo()) {
-                    writer.applyRecord(document, startedEmpty);
+                    writer.applyRecord(document, startedEmpty && !changedSinceStart);
                 }
             }
         }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitKeeper {
     private static final Duration LEASE_DURATION = Duration.ofSeconds(30);
+    private static final int MAX_PROGRESS_INTERVAL_COUNT = 6;
     private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
     private static final Comparator<Commit> AGE_ORDER = Comparator.comparingLong(Commit::getSeqNo)
             .thenComparing(commit -> commit.state().isExact())
@@ -46,6 +47,7 @@ final class CommitKeeper {
     private final List<Commit> obsoleteCommits = new ArrayList<>();
     private final Map<Long, Long> leaseExpiryNanos = new HashMap<>();
     private int runningTaskCount;
+    private int progressCommitCount;
     private boolean reachedPoint;
     private boolean writingPoint;
     private boolean writingProgress;
@@ -78,6 +80,7 @@ final class CommitKeeper {
     /** Adds the exact commit that ends a backfill or a copy. No earlier backfill will be resumed. */
     void addRestoredCommit(Commit commit) {
         retireCommits(existing -> !existing.state().isExact());
+        progressCommitCount = 0;
         addCommit(commit);
     }
 
@@ -161,7 +164,9 @@ final class CommitKeeper {
         writingProgress = true;
         writeCommit(held, null, false, commit -> {
             writingProgress = false;
-            nextProgressCommitNanos = loop.getNanoTime() + commitIntervalNanos;
+            // Each commit forces a flush of every indexing thread, so a long backfill commits less often.
+            long intervalCount = Math.min(1 + progressCommitCount++ / 2, MAX_PROGRESS_INTERVAL_COUNT);
+            nextProgressCommitNanos = loop.getNanoTime() + intervalCount * commitIntervalNanos;
             addCommit(commit);
         });
     }

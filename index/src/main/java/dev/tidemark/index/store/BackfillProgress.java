@@ -8,7 +8,7 @@ import java.util.List;
  * The durable state of a backfill. The hashes before the cursor are exact at the shard's applied position.
  *
  * @param pendingRanges consecutive, from the cursor to the end of the shard
- * @param liveFromSeqNo the shard has applied every record after this position from the live stream
+ * @param liveFromSeqNo the shard has applied every delete after this position from the live stream
  * @param highestMark the highest mark of an accepted chunk; the shard is exact only at ticks at or past it
  * @param needsTombstones whether a pending range may hold a document that was deleted at or before {@code
  *     liveFromSeqNo}. Only the home store has tombstones.
