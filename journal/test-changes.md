@@ -119,3 +119,9 @@ Two changes are **less strict**, because the behaviour that they describe was ch
 It damaged the `.dvd` files of a commit. Since recent documents are buffered, its small shard has none, so it damaged nothing
 and waited for a failure in vain. It now runs twice with the same assertions: once it damages the buffered records, and once
 the `.dvd` files after a rebuild has written them.
+
+## `VerifyIT`'s planted differences
+
+Two tests edit the Lucene segments of a commit, and first wait until those hold the last document. Since new documents stay
+in memory until a flush, and a flush needs further records, that wait never ended. It now indexes and deletes one more
+document at each poll. The planted differences, the assertions and the timeouts are unchanged. Not yet second-read.

@@ -34,6 +34,8 @@ import tools.jackson.databind.JsonNode;
 class VerifyIT {
     private static final List<String> PLANTED_DIFFERENCES =
             List.of("missing doc-1", "stale doc-2", "resurrected doc-3", "stale doc-4");
+    private static final String TRANSIENT_DOCUMENT_BULK =
+            "{\"index\": {\"_id\": \"transient\"}}\n{}\n{\"delete\": {\"_id\": \"transient\"}}\n";
 
     private static TestCluster cluster;
     private static String remoteRegion;
@@ -164,15 +166,18 @@ class VerifyIT {
         cluster.execute(HOME, "POST", "/" + index + "/_bulk", bulk.toString());
         LocalCluster processes = cluster.getProcesses();
         List<String> nodes = new ArrayList<>();
-        TestCluster.waitFor("both replicas to commit the last document").until(() -> {
-            nodes.clear();
-            for (String node : processes.getTopology().listNodes(remoteRegion, Role.INDEX)) {
-                if (!listCommits(node, index).isEmpty()) {
-                    nodes.add(node);
-                }
-            }
-            return nodes.size() == 2;
-        });
+        TestCluster.waitFor("both replicas to flush and commit the last document")
+                .until(() -> {
+                    // A replica flushes its buffer to a Lucene segment only while it receives records.
+                    cluster.execute(HOME, "POST", "/" + index + "/_bulk", TRANSIENT_DOCUMENT_BULK);
+                    nodes.clear();
+                    for (String node : processes.getTopology().listNodes(remoteRegion, Role.INDEX)) {
+                        if (!listCommits(node, index).isEmpty()) {
+                            nodes.add(node);
+                        }
+                    }
+                    return nodes.size() == 2;
+                });
         List<String> editedNodes = nodes.subList(0, replicaCount);
         for (String node : editedNodes) {
             processes.killNode(node);
@@ -185,7 +190,7 @@ class VerifyIT {
         return editedNodes;
     }
 
-    /** Returns the complete commits of {@code node} that hold the last document of {@code index}. */
+    /** Returns the complete commits of {@code node} whose segments hold the last document of {@code index}. */
     private static List<Path> listCommits(String node, String index) throws IOException {
         Path root = Path.of(String.valueOf(
                 cluster.getProcesses().getEndpoints().nodes().get(node).dataDir()));

@@ -26,7 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The rebuild, the outage and the kills of a run. Process 0 executes them, each on its own thread. */
 final class RunEvents {
-    private static final Duration REBUILD_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final List<String> KILL_TARGETS = List.of("leader", "relay", "index");
 
     interface Event {
@@ -112,7 +112,7 @@ final class RunEvents {
         long lastDoneCount = -1;
         long progressTime = clock.getTotalDuration().toNanos();
         while (true) {
-            Thread.sleep(REBUILD_POLL_INTERVAL);
+            Thread.sleep(POLL_INTERVAL);
             JsonNode status = home.executeWithRetries(RestRequest.create("GET", path), options.settleTimeout)
                     .requireJson();
             long doneCount = 0;
@@ -152,15 +152,26 @@ final class RunEvents {
         log.accept("the outage of " + region + " ends");
     }
 
+    /** A gateway names no leader during an election, or if the leader is slow to answer. */
+    private String awaitLeader() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        do {
+            JsonNode leader = home.executeWithRetries(RestRequest.create("GET", "/_replication"), options.settleTimeout)
+                    .requireJson()
+                    .path("leader");
+            if (leader.isString()) {
+                return leader.asString();
+            }
+            Thread.sleep(POLL_INTERVAL);
+        } while (System.nanoTime() - startNanos < options.settleTimeout.toNanos());
+        throw new IOException("/_replication has named no leader for " + options.settleTimeout.toSeconds() + " s");
+    }
+
     private void runKill(String target, Duration offset, RunClock clock) throws IOException, InterruptedException {
         clock.sleepUntil(clock.toRunTime(offset));
         LocalCluster cluster = attachCluster();
         String node = switch (target) {
-            case "leader" ->
-                home.executeWithRetries(RestRequest.create("GET", "/_replication"), options.settleTimeout)
-                        .requireJson()
-                        .path("leader")
-                        .asString("");
+            case "leader" -> awaitLeader();
             // The first relay of a region pulls its WAN copy.
             case "relay" -> findNodes(cluster.getEndpoints(), Role.RELAY).getFirst();
             case "index" -> findNodes(cluster.getEndpoints(), Role.INDEX).getLast();
