@@ -2,7 +2,6 @@ package dev.tidemark.index.search;
 
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
-import dev.tidemark.index.search.cache.Batches;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapPostings;
 import dev.tidemark.index.search.cache.TermCursor;
@@ -19,7 +18,6 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +138,7 @@ final class ConjunctionSearch {
     private void collectSegment(int segmentIndex) throws IOException {
         CachedSegment segment = segments.get(segmentIndex).data();
         TermCursor[] rarestFirst = sortByDocFreq(segmentIndex);
-        Bits liveDocs = segment.getReader().getLiveDocs();
+
         CachedSegment.BatchFilter[] ranges = null;
         HitSelector.SegmentSelector candidates = selector.openSegment(segment, segmentIndex);
         AggregationCollector.SegmentCollector buckets =
@@ -157,7 +155,7 @@ final class ConjunctionSearch {
             for (int i = 1; i < rarestFirst.length && count > 0; i++) {
                 count = rarestFirst[i].retainDocuments(docIds, count);
             }
-            count = liveDocs == null ? count : Batches.retainLive(docIds, count, liveDocs);
+            count = segment.retainLiveDocuments(docIds, count);
             for (int i = 0; i < query.getRanges().size() && count > 0; i++) {
                 ranges = ranges == null ? openRanges(segment) : ranges;
                 count = ranges[i].retainDocuments(docIds, count);

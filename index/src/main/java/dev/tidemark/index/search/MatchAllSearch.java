@@ -1,7 +1,6 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.index.memory.MemoryReader;
-import dev.tidemark.index.search.cache.Batches;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.sort.HitSelector;
 import dev.tidemark.index.search.sort.TopHitsCollector;
@@ -9,7 +8,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.IORunnable;
 
 /** Finds the first of all documents in index sort order, reading only a few blocks of each segment. Not thread-safe. */
@@ -65,8 +63,8 @@ final class MatchAllSearch {
         for (int i = 0; i < count; i++) {
             docIds[i] = block * BLOCK_SIZE + i;
         }
-        Bits liveDocs = segment.getReader().getLiveDocs();
-        candidates.addMatches(docIds, liveDocs == null ? count : Batches.retainLive(docIds, count, liveDocs), scores);
+
+        candidates.addMatches(docIds, segment.retainLiveDocuments(docIds, count), scores);
         if (selector.isFull()) {
             selector.flushCandidates(this::readSegment);
         }

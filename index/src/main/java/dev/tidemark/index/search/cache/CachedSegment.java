@@ -8,6 +8,7 @@ import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /** One segment at one tick. It reads a field from its heap copy if there is one, and else from the reader. */
@@ -56,6 +57,21 @@ public final class CachedSegment {
     /** Looks {@code term} up without a heap copy. Returns null if the segment lacks it. */
     public @Nullable TermCursor findUncachedTerm(Term term) throws IOException {
         return LuceneTermCursor.findTerm(reader, term);
+    }
+
+    /** Keeps those of the first {@code count} {@code docIds} that are not deleted, and returns how many. */
+    public int retainLiveDocuments(int[] docIds, int count) {
+        Bits liveDocs = reader.getLiveDocs();
+        if (liveDocs == null) {
+            return count;
+        }
+        int retainedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int docId = docIds[i];
+            docIds[retainedCount] = docId;
+            retainedCount += liveDocs.get(docId) ? 1 : 0;
+        }
+        return retainedCount;
     }
 
     /** Returns the filter for documents with a value from {@code lowest} to {@code highest}, inclusive. */

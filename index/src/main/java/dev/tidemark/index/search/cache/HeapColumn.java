@@ -106,15 +106,12 @@ public final class HeapColumn implements HeapCopy {
             }
         }
         int retainedCount = 0;
-        for (int start = 0; start < count; start += Long.SIZE) {
-            long outside = 0;
-            int length = Math.min(count - start, Long.SIZE);
-            // Without a branch on the value, the processor overlaps the cache misses of many documents.
-            for (int i = 0; i < length; i++) {
-                long code = readCode(docIds[start + i]);
-                outside = (outside >>> 1) | (((code - lowestCode) | (highestCode - code)) & Long.MIN_VALUE);
-            }
-            retainedCount = Batches.appendMasked(docIds, start, ~outside >>> (Long.SIZE - length), retainedCount);
+        // Without a branch on the value, the processor overlaps the cache misses of many documents.
+        for (int i = 0; i < count; i++) {
+            int docId = docIds[i];
+            long code = readCode(docId);
+            docIds[retainedCount] = docId;
+            retainedCount += (int) (~((code - lowestCode) | (highestCode - code)) >>> 63);
         }
         return retainedCount;
     }
