@@ -14,6 +14,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class RangeAggregation extends BucketAggregation {
     private static final int MAX_RANGE_COUNT = 1024;
 
+    /** The highest end among the ranges up to each index. */
+    private final double[] highestEnds;
+
     private record Range(String key, double from, double to) {}
 
     private final NumericValues input;
@@ -36,6 +39,10 @@ final class RangeAggregation extends BucketAggregation {
                     "[ranges] of aggregation [" + name + "] must have 1 to " + MAX_RANGE_COUNT + " elements");
         }
         ranges.sort(Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to));
+        highestEnds = new double[ranges.size()];
+        for (int i = 0; i < highestEnds.length; i++) {
+            highestEnds[i] = Math.max(ranges.get(i).to(), i == 0 ? Double.NEGATIVE_INFINITY : highestEnds[i - 1]);
+        }
     }
 
     private String formatBound(double bound) {
@@ -54,8 +61,9 @@ final class RangeAggregation extends BucketAggregation {
         return (docId, accumulator) -> {
             int valueCount = reader.readValues(docId);
             int valueIndex = 0;
+            int firstIndex = valueCount == 0 ? 0 : countRangesBelow(reader.getDouble(0));
             // Values and range starts both ascend, so one pass finds the lowest value at or above each start.
-            for (int i = 0; i < ranges.size(); i++) {
+            for (int i = firstIndex; i < ranges.size() && valueIndex < valueCount; i++) {
                 while (valueIndex < valueCount
                         && reader.getDouble(valueIndex) < ranges.get(i).from()) {
                     valueIndex++;
@@ -66,6 +74,20 @@ final class RangeAggregation extends BucketAggregation {
                 }
             }
         };
+    }
+
+    /** Returns how many leading ranges all end at or below {@code value}. */
+    private int countRangesBelow(double value) {
+        int low = 0;
+        for (int high = highestEnds.length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (highestEnds[middle] <= value) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     @Override

@@ -9,6 +9,8 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class TermDictionary {
     private static final int MAX_CACHED_DICTIONARY_SIZE = 1 << 16;
+
+    /** Bounds the strings of a dictionary that one search decodes as a whole to about 60 MB. */
+    private static final int MAX_DECODED_DICTIONARY_SIZE = 1 << 19;
+
+    private static final int MAX_DECODED_TERM_BYTES = 64;
+
+    /** A lookup decompresses a block of 64 terms, which costs about as much as decoding this many in order. */
+    private static final int TERMS_PER_LOOKUP = 16;
+
     private static final long MAX_CACHED_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
     private static final int ENTRY_OVERHEAD_BYTES = 256;
@@ -39,6 +50,8 @@ final class TermDictionary {
     private final char[] cachedNumbers;
 
     private @Nullable SortedSetDocValues docValues;
+    private @Nullable String[] decodedTerms = new String[0];
+    private long lookupCount;
 
     TermDictionary(LeafReader segment, String fieldName, TermNumbering numbering) throws IOException {
         this.segment = segment;
@@ -67,11 +80,26 @@ final class TermDictionary {
         if (number != TermNumbering.NO_NUMBER) {
             return numbering.getTerm(number);
         }
-        String term = getDocValues().lookupOrd(ordinal).utf8ToString();
+        String decoded = ordinal < decodedTerms.length ? decodedTerms[(int) ordinal] : null;
+        String term = decoded == null ? lookUpTerm(ordinal) : decoded;
         if (ordinal < cachedNumbers.length) {
             cachedNumbers[(int) ordinal] = (char) (numbering.assignNumber(term) + 1);
         }
         return term;
+    }
+
+    private String lookUpTerm(long ordinal) throws IOException {
+        SortedSetDocValues values = getDocValues();
+        long termCount = values.getValueCount();
+        if (++lookupCount == termCount / TERMS_PER_LOOKUP && termCount <= MAX_DECODED_DICTIONARY_SIZE) {
+            decodedTerms = new String[(int) termCount];
+            TermsEnum terms = DocValues.getSortedSet(segment, fieldName).termsEnum();
+            for (int i = 0; i < termCount; i++) {
+                BytesRef term = terms.next();
+                decodedTerms[i] = term.length <= MAX_DECODED_TERM_BYTES ? term.utf8ToString() : null;
+            }
+        }
+        return values.lookupOrd(ordinal).utf8ToString();
     }
 
     private SortedSetDocValues getDocValues() throws IOException {
