@@ -67,5 +67,4 @@ rewritten. The cause is `MinAggregator`, which terminates collection for an unma
 
 ## Not done
 
-There is no result cache and no filter cache. The tick changes every 100 ms, so a useful cache must be per segment and
-survive deletes. Scores still depend on when each replica merges away its deleted documents.
+Caching and a faster executor came later; see [search-speed.md](search-speed.md). Scores still depend on when each replica merges away its deleted documents.

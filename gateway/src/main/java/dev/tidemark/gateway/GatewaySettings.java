@@ -19,7 +19,7 @@ public final class GatewaySettings {
     public static final Setting<Duration> WRITE_TIMEOUT = Setting.ofDuration("http.write_timeout", "30s");
 
     /** The longest that a read on a busy gateway waits to share a read-point exchange. 0 trades CPU for that latency. */
-    public static final Setting<Duration> READ_BATCH_INTERVAL = Setting.ofDuration("search.batch_interval", "5ms");
+    public static final Setting<Duration> READ_BATCH_INTERVAL = Setting.ofDuration("search.batch_interval", "10ms");
 
     private GatewaySettings() {}
 }
