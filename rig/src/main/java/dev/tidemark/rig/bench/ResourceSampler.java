@@ -1,6 +1,7 @@
 package dev.tidemark.rig.bench;
 
 import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestResponse;
 import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.Endpoints;
 import java.io.IOException;
@@ -12,13 +13,17 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Reads cumulative counters every second, and records their increase. A counter that restarts loses one second. */
 final class ResourceSampler {
+    private static final int END_SAMPLE_ATTEMPT_COUNT = 30;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
     static final String GENERATOR = "generator";
 
     private interface Sample {
-        void take(long runTime) throws IOException;
+        void take(long runTime) throws IOException, InterruptedException;
     }
 
     private final Recorder recorder;
@@ -64,26 +69,36 @@ final class ResourceSampler {
                 .map(cpuTime -> cpuTime.toNanos() / 1000);
     }
 
+    /** The next successful sample includes the increase that a failed one missed, so only the ends are retried. */
     void runWanSampling(RestTarget home) throws IOException, InterruptedException {
         Map<String, Long> lastValues = new HashMap<>();
-        RestRequest request = RestRequest.create("GET", "/_replication").withTimeout(Duration.ofMillis(900));
-        runEverySecond(runTime -> home.send(request)
-                .thenAccept(response -> {
-                    for (Map.Entry<String, JsonNode> region :
-                            response.parseJson().path("regions").properties()) {
-                        region.getValue().path("wan_bytes").forEachEntry((lane, bytes) -> {
-                            String name = Series.WAN + region.getKey() + "/" + lane;
-                            // A new leader that has no report yet says 0; counting from there would count all bytes
-                            // again.
-                            if (bytes.asLong(0) > 0 || !lastValues.containsKey(name)) {
-                                recordIncrease(lastValues, name, name, bytes.asLong(0), runTime);
-                            }
-                        });
-                    }
-                })
-                // The next successful sample includes the increase that a failed one missed.
-                .exceptionally(_ -> null)
-                .join());
+        long lastRunTime =
+                TimeUnit.SECONDS.toNanos(recorder.clock().getTotalDuration().toSeconds() - 1);
+        runEverySecond(runTime -> {
+            int attemptCount = runTime < 0 || runTime == lastRunTime ? END_SAMPLE_ATTEMPT_COUNT : 1;
+            while (!sampleWanBytes(home, lastValues, runTime) && --attemptCount > 0) {
+                Thread.sleep(RETRY_DELAY);
+            }
+        });
+    }
+
+    /** Returns false if there was no response, or none from the leader: a gateway alone knows only its own region. */
+    private boolean sampleWanBytes(RestTarget home, Map<String, Long> lastValues, long runTime) {
+        JsonNode replication = home.send(
+                        RestRequest.create("GET", "/_replication").withTimeout(Duration.ofMillis(900)))
+                .thenApply(RestResponse::parseJson)
+                .exceptionally(_ -> MissingNode.getInstance())
+                .join();
+        for (Map.Entry<String, JsonNode> region : replication.path("regions").properties()) {
+            region.getValue().path("wan_bytes").forEachEntry((lane, bytes) -> {
+                String name = Series.WAN + region.getKey() + "/" + lane;
+                // A new leader that has no report yet says 0; counting from there would count all bytes again.
+                if (bytes.asLong(0) > 0 || !lastValues.containsKey(name)) {
+                    recordIncrease(lastValues, name, name, bytes.asLong(0), runTime);
+                }
+            });
+        }
+        return !replication.isMissingNode() && !replication.path("leader").isNull();
     }
 
     private void recordIncrease(Map<String, Long> lastValues, String counter, String series, long value, long runTime) {
