@@ -11,6 +11,7 @@ import java.util.function.Consumer;
  */
 final class RequestQueue {
     private static final int MAX_TURN_OPERATION_COUNT = 128;
+private static final int SHORT_TURN_OPERATION_COUNT = 36;
     static final int MAX_TURN_BYTES = 256 << 10;
     private static final int LARGE_RECORD_BYTES = 16 << 10;
 
@@ -60,11 +61,15 @@ final class RequestQueue {
         }
     }
 
-    /** Takes whole turns for the next slice; none if every request has timed out. */
-    Deque<Item> takeSlice(long nanoTime) {
+    /**
+ * Takes whole turns for the next slice; none if every request has timed out. With {@code idleWorkers} the turns are
+ * short, so that several workers share a bulk.
+ */
+Deque<Item> takeSlice(long nanoTime, boolean idleWorkers) {
+int maxTurnCount = idleWorkers ? SHORT_TURN_OPERATION_COUNT : MAX_TURN_OPERATION_COUNT;
         Deque<Item> items = new ArrayDeque<>();
         long sliceBytes = 0;
-        while (!requests.isEmpty() && items.size() < MAX_TURN_OPERATION_COUNT / 2 && sliceBytes < MAX_TURN_BYTES / 2) {
+        while (!requests.isEmpty() && items.size() < maxTurnCount / 2 && sliceBytes < MAX_TURN_BYTES / 2) {
             PendingRequest request = requests.removeFirst();
             roundOperationCount -= getTurnOperationCount(request);
             while (request.getUntakenCount() > 0 && nanoTime - request.getArrivalNanos() > timeoutNanos) {
@@ -72,7 +77,7 @@ final class RequestQueue {
                 onTimeout.accept(request.takeItem());
             }
             long byteLimit = sliceBytes + MAX_TURN_BYTES;
-            for (int count = getTurnOperationCount(request); count > 0 && sliceBytes < byteLimit; count--) {
+            for (int count = Math.min(request.getUntakenCount(), maxTurnCount); count > 0 && sliceBytes < byteLimit; count--) {
                 items.addLast(request.takeItem());
                 sliceBytes += items.getLast().getExpectedRecordBytes();
             }

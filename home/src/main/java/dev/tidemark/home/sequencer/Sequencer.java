@@ -121,7 +121,7 @@ public final class Sequencer {
         while (!queue.isEmpty()
                 && slices.size() < 2 * term.workerCount()
                 && sliceBytes < 2L * term.workerCount() * RequestQueue.MAX_TURN_BYTES) {
-            Slice slice = new Slice(queue.takeSlice(term.loop().getNanoTime()));
+            Slice slice = new Slice(queue.takeSlice(term.loop().getNanoTime(), slices.size() < term.workerCount()));
             if (!slice.items.isEmpty()) {
                 slices.addLast(slice);
                 sliceBytes += slice.expectedBytes;
