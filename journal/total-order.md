@@ -59,7 +59,8 @@ listings, then 4 million writes of the standard mix, 2 GiB of store memory.
 | A flipped byte is reported as | the file and offset | `Blob CRC mismatch`, no file |
 
 Table files stay. Their compaction cost grows with the level count, so the comparison is worth repeating at 20 million
-documents and beyond. A scan for changes only passed about 1.8 million ids per second.
+documents and beyond. A scan for changes only passed about 1.8 million ids per second. The layout has since changed: see
+[write-path-speed.md](write-path-speed.md).
 
 ## The ceiling
 

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  */
 final class RequestQueue {
     private static final int MAX_TURN_OPERATION_COUNT = 128;
-private static final int SHORT_TURN_OPERATION_COUNT = 36;
+    private static final int SHORT_TURN_OPERATION_COUNT = 36;
     static final int MAX_TURN_BYTES = 256 << 10;
     private static final int LARGE_RECORD_BYTES = 16 << 10;
 
@@ -62,11 +62,11 @@ private static final int SHORT_TURN_OPERATION_COUNT = 36;
     }
 
     /**
- * Takes whole turns for the next slice; none if every request has timed out. With {@code idleWorkers} the turns are
- * short, so that several workers share a bulk.
- */
-Deque<Item> takeSlice(long nanoTime, boolean idleWorkers) {
-int maxTurnCount = idleWorkers ? SHORT_TURN_OPERATION_COUNT : MAX_TURN_OPERATION_COUNT;
+     * Takes whole turns for the next slice; none if every request has timed out. With {@code idleWorkers} the turns are
+     * short, so that several workers share a bulk.
+     */
+    Deque<Item> takeSlice(long nanoTime, boolean idleWorkers) {
+        int maxTurnCount = idleWorkers ? SHORT_TURN_OPERATION_COUNT : MAX_TURN_OPERATION_COUNT;
         Deque<Item> items = new ArrayDeque<>();
         long sliceBytes = 0;
         while (!requests.isEmpty() && items.size() < maxTurnCount / 2 && sliceBytes < MAX_TURN_BYTES / 2) {
@@ -77,7 +77,9 @@ int maxTurnCount = idleWorkers ? SHORT_TURN_OPERATION_COUNT : MAX_TURN_OPERATION
                 onTimeout.accept(request.takeItem());
             }
             long byteLimit = sliceBytes + MAX_TURN_BYTES;
-            for (int count = Math.min(request.getUntakenCount(), maxTurnCount); count > 0 && sliceBytes < byteLimit; count--) {
+            for (int count = Math.min(request.getUntakenCount(), maxTurnCount);
+                    count > 0 && sliceBytes < byteLimit;
+                    count--) {
                 items.addLast(request.takeItem());
                 sliceBytes += items.getLast().getExpectedRecordBytes();
             }
