@@ -3,6 +3,7 @@ package dev.tidemark.index.memory;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.DocValuesSkipIndexType;
 import org.apache.lucene.index.DocValuesType;
@@ -22,6 +23,7 @@ final class MemoryField {
     private final ArrayAllocator allocator;
     private final LongColumn norms;
     private final LongColumn points;
+    private final AtomicReference<SortedPoints> sortedPoints = new AtomicReference<>(SortedPoints.EMPTY);
 
     /** Holds numbers, ids in {@code valueTerms}, or the offset and length of a range of {@code valueBytes}. */
     private final LongColumn values;
@@ -114,6 +116,7 @@ final class MemoryField {
                 valueTerms.createView(),
                 valueBytes,
                 points.createView(),
+                sortedPoints,
                 minimumPoint.clone(),
                 maximumPoint.clone());
     }
@@ -163,6 +166,7 @@ final class MemoryField {
             TermTable.View valueTerms,
             byte[] valueBytes,
             LongColumn.View points,
+            AtomicReference<SortedPoints> sortedPoints,
             byte[] minimumPoint,
             byte[] maximumPoint) {}
 }

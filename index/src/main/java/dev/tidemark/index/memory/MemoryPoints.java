@@ -1,6 +1,7 @@
 package dev.tidemark.index.memory;
 
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.lucene.index.PointValues;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitUtil;
@@ -8,17 +9,19 @@ import org.apache.lucene.util.BitUtil;
 /** The points of one field, as a tree of a single leaf. Each point is packed into 8 bytes. Thread-safe. */
 final class MemoryPoints extends PointValues {
     private final LongColumn.View column;
+    private final AtomicReference<SortedPoints> sortedPoints;
     private final DocumentOrder order;
     private final int dimensionCount;
     private final byte[] minimum;
     private final byte[] maximum;
 
-    MemoryPoints(LongColumn.View column, DocumentOrder order, int dimensionCount, byte[] minimum, byte[] maximum) {
-        this.column = column;
+    MemoryPoints(MemoryField.View field, DocumentOrder order) {
         this.order = order;
-        this.dimensionCount = dimensionCount;
-        this.minimum = minimum;
-        this.maximum = maximum;
+        column = field.points();
+        sortedPoints = field.sortedPoints();
+        dimensionCount = field.info().getPointDimensionCount();
+        minimum = field.minimumPoint();
+        maximum = field.maximumPoint();
     }
 
     @Override
@@ -112,6 +115,17 @@ final class MemoryPoints extends PointValues {
         public void visitDocValues(IntersectVisitor visitor) throws IOException {
             visitor.grow((int) size());
             byte[] point = new byte[Long.BYTES];
+            // A flush sorts the points itself.
+            if (dimensionCount == 1 && !order.isSorted()) {
+                SortedPoints sorted = SortedPoints.sortColumn(column, sortedPoints);
+                for (int index = 0; index < sorted.keys.length; index++) {
+                    if (sorted.docIds[index] < column.endDocId()) {
+                        BitUtil.VH_LE_LONG.set(point, 0, Long.reverseBytes(sorted.keys[index]));
+                        visitor.visit(sorted.docIds[index], point);
+                    }
+                }
+                return;
+            }
             ColumnCursor cursor = new ColumnCursor(column, order);
             while (cursor.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
                 for (int index = 0; index < cursor.getValueCount(); index++) {

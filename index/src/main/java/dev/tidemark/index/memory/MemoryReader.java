@@ -115,10 +115,7 @@ public final class MemoryReader extends LeafReader {
     @Override
     public @Nullable PointValues getPointValues(String name) {
         MemoryField.View field = fields.get(name);
-        int dimensionCount = field == null ? 0 : field.info().getPointDimensionCount();
-        return field == null || dimensionCount == 0
-                ? null
-                : new MemoryPoints(field.points(), order, dimensionCount, field.minimumPoint(), field.maximumPoint());
+        return field == null || field.info().getPointDimensionCount() == 0 ? null : new MemoryPoints(field, order);
     }
 
     @Override

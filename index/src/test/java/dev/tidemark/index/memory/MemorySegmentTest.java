@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOConsumer;
@@ -42,6 +44,17 @@ class MemorySegmentTest {
             assertThat(ReaderDump.describeReader(readers.get(documentCount - 1)))
                     .isEqualTo(describeLuceneSegment(documents.subList(0, documentCount), false));
         }
+    }
+
+    /** Lucene merges the query's values with the points, which it expects in ascending order. */
+    @Test
+    void setQueryMatchesTheSameDocumentsAsItsValues() throws IOException {
+        addDocuments(documents);
+        IndexSearcher searcher = new IndexSearcher(segment.openReader());
+        int expectedCount = searcher.count(LongPoint.newRangeQuery("number", -3, 0));
+        assertThat(searcher.count(LongPoint.newSetQuery("number", -3, -2, -1, 0)))
+                .isEqualTo(expectedCount)
+                .isPositive();
     }
 
     @Test

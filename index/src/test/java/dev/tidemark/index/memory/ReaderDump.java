@@ -74,7 +74,11 @@ final class ReaderDump {
         HexFormat hex = HexFormat.of();
         addLine("bounds", hex.formatHex(points.getMinPackedValue()), hex.formatHex(points.getMaxPackedValue()));
         addLine("points", points.size(), points.getDocCount(), points.getNumDimensions());
+        int rankStep = points.getNumDimensions() == 1 ? 1 : 0;
         points.intersect(new PointValues.IntersectVisitor() {
+            // Only one-dimensional points have a specified order.
+            private int rank;
+
             @Override
             public void visit(int docId) {
                 addLine("inside", docId);
@@ -82,7 +86,8 @@ final class ReaderDump {
 
             @Override
             public void visit(int docId, byte[] point) {
-                addLine("point", docId, hex.formatHex(point));
+                addLine("point", rank, docId, hex.formatHex(point));
+                rank += rankStep;
             }
 
             @Override
