@@ -119,3 +119,11 @@ On separate machines (`f27ba07`, 2 million listings, 30,000 writes/s) the acknow
 garbage for about 20 ms every 4 s. The rest is preparation, compression and about 25 thread wake-ups, on a leader that lost
 a seventh of its running time to other tenants. 100,000 writes/s on the whole leader has not been measured here; the parts
 add up to about 50 µs at 20 million listings.
+
+## One unexplained result
+
+One overloaded local run on `c22afa3` (two regions on six cores, acknowledgements of up to 21 s, writes
+of unknown outcome on 11,197 listings) reported 140 `final_state` violations, and its messages were not kept. Ten more
+overloaded runs of the new write path, one with two leader kills, had none. The count fits two bulks that executed after
+the bench had resolved its unknown writes: the client and the gateway both give up after 30 s, and the client starts
+counting first. That is a guess, not a finding.
