@@ -1,5 +1,8 @@
 package dev.tidemark.index.lucene;
 
+import java.util.ArrayList;
+import org.apache.lucene.index.LeafReader;
+import dev.tidemark.index.memory.MemoryReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.History;
@@ -101,6 +104,24 @@ class LuceneWriterTest {
         }
     }
 
+    /** While the read point stalls, a replica holds ticks of every age, each with the buffer of its time. */
+    @Test
+    void heldSnapshotsShrinkTheBuffer() throws IOException {
+        List<LuceneSnapshot> held = new ArrayList<>();
+        try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
+            writer.setBufferBytes(BUFFER_BYTES);
+            while (held.size() < 26) {
+                for (int count = 0; count < 170; count++) {
+                    writer.applyLiveRecord(generator.createPut(++seqNo, "id-" + seqNo));
+                }
+                held.add((LuceneSnapshot) writer.openSnapshot());
+            }
+            assertThat(countLargestBuffer(held.subList(20, 26))).isLessThan(countLargestBuffer(held.subList(0, 6)) / 3);
+        } finally {
+            held.forEach(LuceneSnapshot::close);
+        }
+    }
+
     @Test
     void commitWithDamagedBufferedRecordsIsDiscarded() throws IOException {
         try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
@@ -126,6 +147,15 @@ class LuceneWriterTest {
             assertThat(writer.getUnindexedDocumentError()).contains("document [a]");
             assertAndClose(new ExpectedSnapshot(writer.openSnapshot(), Map.of("a", 2L)));
         }
+    }
+
+    private static int countLargestBuffer(List<LuceneSnapshot> snapshots) {
+        return snapshots.stream()
+                .flatMap(snapshot -> snapshot.getLeaves().stream())
+                .filter(MemoryReader.class::isInstance)
+                .mapToInt(LeafReader::maxDoc)
+                .max()
+                .orElse(0);
     }
 
     private void applyRandomRecords(LuceneWriter writer, boolean live) throws IOException {
