@@ -27,9 +27,12 @@ import tools.jackson.databind.JsonNode;
 /** Cuts a region off for longer than the channel's retention. */
 class CatchUpIT {
     private static final String REMOTE = "us-west";
+    private static final String CORRUPTED_NODE = REMOTE + "-2";
     private static final Random RANDOM = new Random(1);
 
     private static TestCluster cluster;
+    private static ModelIndex corruptedIndex;
+    private static Path corruptedShard;
 
     @BeforeAll
     static void startCluster() throws IOException {
@@ -43,6 +46,15 @@ class CatchUpIT {
                         .setting("backfill.window_chunks", "4")
                         .setting("index.commit_interval", "500ms")
                         .setting("index.scrub_interval", "2s"));
+        // Created first, so that its shards are known and can be flushed during the other tests.
+        corruptedIndex = new ModelIndex(cluster, "corrupted");
+        Path directory = cluster.getProcesses().getDirectory().resolve(Path.of("data", CORRUPTED_NODE, "index"));
+        try (Stream<Path> children = Files.list(directory)) {
+            corruptedShard = children.filter(
+                            child -> child.getFileName().toString().matches("[\\d-]+"))
+                    .findFirst()
+                    .orElseThrow();
+        }
         cluster.createIndex("filler", "{}");
     }
 
@@ -136,13 +148,17 @@ class CatchUpIT {
 
     @Test
     void corruptLuceneFileIsNamedAndHealed() throws IOException {
-        ModelIndex index = new ModelIndex(cluster, "corrupted");
-        index.verifyRegions();
-        String node = REMOTE + "-2";
-        Path logFile = cluster.getProcesses().getLogFile(node);
-        Path directory = cluster.getProcesses().getDirectory().resolve(Path.of("data", node, "index"));
-        Path file =
-                waitFor("a committed file").ignoreExceptions().until(() -> findCommittedFile(directory), Files::exists);
+        corruptedIndex.verifyRegions();
+        Path logFile = cluster.getProcesses().getLogFile(CORRUPTED_NODE);
+        Path file = waitFor("a committed file")
+                .ignoreExceptions()
+                .until(
+                        () -> {
+                            // A replica flushes its buffer only at a tick, and an idle home sends none.
+                            cluster.execute(HOME, "PUT", "/filler/_doc/tick", "{}");
+                            return findCommittedFile(corruptedShard);
+                        },
+                        Files::exists);
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), channel.size() - 4);
         }
@@ -150,8 +166,8 @@ class CatchUpIT {
                 .until(() ->
                         Files.readString(logFile).contains(file.getFileName().toString()));
         cluster.getProcesses().awaitGreen(TestCluster.TIMEOUT);
-        index.changeDocuments(10);
-        index.verifyRegions();
+        corruptedIndex.changeDocuments(10);
+        corruptedIndex.verifyRegions();
     }
 
     /** Returns the most recently written doc-values file of a commit. */

@@ -4,6 +4,7 @@ import static dev.tidemark.cli.RandomJson.createObject;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.rig.audit.DiskFaults;
 import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.client.RestRequest;
@@ -35,6 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
 class OpenSearchDifferentialIT {
     private static final long SEED = Long.getLong("differential.seed", 1);
     private static final int SEARCH_COUNT_PER_INDEX = 2200;
+    private static final int SHARD_COUNT = 8;
     private static final int BULK_SIZE = 500;
 
     private final RandomJson random = new RandomJson(SEED);
@@ -68,9 +70,15 @@ class OpenSearchDifferentialIT {
                     "sharded",
                     createObject("number_of_shards", 5, "sort.field", "created", "sort.order", "desc"));
             createIndex(cluster, "writes", createObject("number_of_shards", 2));
-            loadDocuments("single", 3000);
-            loadDocuments("sharded", 12_000);
+            // The searches read both flushed segments and segments in memory.
+            loadDocuments("single", 0, 2000);
+            loadDocuments("sharded", 0, 10_000);
             compareWrites();
+            awaitFlushes(cluster);
+            loadDocuments("sharded", 10_000, 12_000);
+            loadDocuments("single", 2000, 3000);
+            oracle.execute(RestRequest.create("POST", "/single,sharded/_refresh"))
+                    .requireJson();
             compareFixedRequests();
             for (int i = 0; i < SEARCH_COUNT_PER_INDEX; i++) {
                 compareSearch("single", true);
@@ -96,8 +104,23 @@ class OpenSearchDifferentialIT {
                 .requireJson();
     }
 
-    private void loadDocuments(String index, int documentCount) throws IOException {
-        for (int start = 0; start < documentCount; start += BULK_SIZE) {
+    /** Writes to another index meanwhile, because a replica flushes its buffer only at a tick. */
+    private static void awaitFlushes(TestCluster cluster) throws IOException {
+        cluster.createIndex("ticks", "{}");
+        TestCluster.waitFor("a segment in each shard").until(() -> {
+            cluster.execute(TestCluster.HOME, "PUT", "/ticks/_doc/1", "{}");
+            return DiskFaults.listFiles(cluster.getProcesses().getDirectory().resolve("data")).stream()
+                            .filter(file -> file.toString().endsWith(".si"))
+                            .map(file -> file.getParent().getParent())
+                            .distinct()
+                            .count()
+                    >= SHARD_COUNT;
+        });
+        cluster.execute(TestCluster.HOME, "DELETE", "/ticks", "");
+    }
+
+    private void loadDocuments(String index, int startRank, int endRank) throws IOException {
+        for (int start = startRank; start < endRank; start += BULK_SIZE) {
             StringBuilder lines = new StringBuilder();
             for (int rank = start; rank < start + BULK_SIZE; rank++) {
                 lines.append(createObject("index", createObject("_id", "" + rank)) + "\n"
@@ -116,7 +139,6 @@ class OpenSearchDifferentialIT {
             tidemark.execute(RestRequest.create("POST", "/" + index + "/_refresh"))
                     .requireJson();
         }
-        oracle.execute(RestRequest.create("POST", "/" + index + "/_refresh")).requireJson();
     }
 
     private void compareWrites() throws IOException {

@@ -17,8 +17,6 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.mapping.Layouts;
-import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
@@ -30,8 +28,13 @@ import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.ShardViews;
+import dev.tidemark.index.lucene.LuceneNodeStorage;
+import dev.tidemark.index.lucene.LuceneSnapshot;
+import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.search.ShardSearchRequest;
 import dev.tidemark.index.search.ShardSearchService;
+import dev.tidemark.index.store.ShardStorage;
+import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
@@ -40,7 +43,11 @@ import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,15 +63,11 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.IOUtils;
 import tools.jackson.databind.JsonNode;
 
-/** The index {@code items} in memory, behind the real read operations and shard search service. */
+/** The index {@code items} in real shard storage, behind the real read operations and shard search service. */
 final class SearchFixture implements RegionReader, ReadSession, ShardViews, AutoCloseable {
     static final long WATERMARK = 1_000_000;
 
@@ -84,6 +87,8 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     private final Layout layout;
     private final Catalog catalog;
     private final List<IndexSearcher> searchers = new ArrayList<>();
+    private final List<ShardStorage> storages = new ArrayList<>();
+    private final Path directory = Files.createTempDirectory("search-fixture");
     private final LocalEndpoint endpoint = new LocalEndpoint();
     private final ThreadEventLoop loop = new ThreadEventLoop("search-test");
     private final ShardSearchService service;
@@ -96,6 +101,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         for (int shardNumber = 0; shardNumber < layout.shardCount(); shardNumber++) {
             HashRange range = HashRange.ofShard(shardNumber, layout.shardCount());
             searchers.add(buildShard(
+                    shardNumber,
                     puts.stream()
                             .filter(put -> range.contains(HashRange.hashId(put.id())))
                             .toList(),
@@ -132,23 +138,24 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         return Json.MAPPER.readTree(text.replace('\'', '"'));
     }
 
-    private IndexSearcher buildShard(List<Put> puts, Random random) throws IOException {
-        Schema schema = Schema.of(layout);
-        IndexWriterConfig config = new IndexWriterConfig(schema.getAnalyzer()).setMergePolicy(NoMergePolicy.INSTANCE);
-        // The last shard's segments are unsorted, as in-memory segments are.
-        if (searchers.isEmpty() || searchers.size() < layout.shardCount() - 1) {
-            config.setIndexSort(schema.getIndexSort());
-        }
-        try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), config)) {
-            for (int i = 0; i < puts.size(); i++) {
-                writer.updateDocument(
-                        StoredDocuments.createIdTerm(puts.get(i).id()), schema.createDocument(puts.get(i)));
-                if (i > puts.size() * 3 / 4 && random.nextInt(puts.size()) < 24) {
-                    writer.flush();
-                }
+    /** Backfills the first records into a few segments, and leaves the last ones, and their deletions, in memory. */
+    private IndexSearcher buildShard(int shardNumber, List<Put> puts, Random random) throws IOException {
+        ShardStorage storage = new LuceneNodeStorage(directory, IndexMetrics.registerMeters(new SimpleMeterRegistry()))
+                .openShard(new ShardId(1, 1, shardNumber), layout, _ -> {});
+        storages.add(storage);
+        storage.loadCommits();
+        ShardWriter writer = storage.openWriter(null);
+        int backfillCount = puts.size() - random.nextInt(puts.size() / 16, puts.size() / 8 + 1);
+        for (int i = 0; i < backfillCount; i++) {
+            writer.applyRecord(puts.get(i), false);
+            if (i > puts.size() * 5 / 8 && random.nextInt(puts.size()) < 24) {
+                writer.openSnapshot().close();
             }
-            return new IndexSearcher(DirectoryReader.open(writer));
         }
+        for (Put put : puts.subList(backfillCount, puts.size())) {
+            writer.applyLiveRecord(put);
+        }
+        return ((LuceneSnapshot) writer.openSnapshot()).getSearcher();
     }
 
     CompletableFuture<ReadResponse> startSearch(String body) {
@@ -257,6 +264,12 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     public void close() {
         service.close();
         loop.close();
+        storages.forEach(ShardStorage::close);
+        try {
+            IOUtils.rm(directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Calls the handlers directly, and passes each response through its wire format. */

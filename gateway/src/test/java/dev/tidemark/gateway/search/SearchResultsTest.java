@@ -46,6 +46,7 @@ class SearchResultsTest {
             new Filter(
                     "{'range': {'created': {'gt': 10100, 'lte': 10400}}}",
                     item -> item.created() > 10_100 && item.created() <= 10_400),
+            new Filter("{'terms': {'shard': [0, 2]}}", item -> item.shard() != 1),
             new Filter("{'term': {'shard': 1}}", item -> item.shard() == 1));
     private static final List<Order> ORDERS = List.of(
             new Order("[]", (_, _) -> 0),

@@ -97,7 +97,8 @@ final class LuceneWriter implements ShardWriter {
                     writer, schema, () -> trackReader(DirectoryReader.open(writer)), this::reportUnindexed);
             buffered = index;
         }
-        // One buffer fills while the previous one is flushed. The snapshots of each older reader keep a further buffer on
+        // One buffer fills while the previous one is flushed. The snapshots of each older reader keep a further buffer
+        // on
         // the heap, and while the read point stalls a replica holds dozens, so beyond four readers the buffers shrink.
         int readerCount = referenceCount.get() - 1;
         index.applyRecord(record, Math.min(2 * bufferBytes / Math.max(4, readerCount), MAX_LIVE_BUFFER_BYTES));

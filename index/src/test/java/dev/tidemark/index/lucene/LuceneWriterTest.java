@@ -1,8 +1,5 @@
 package dev.tidemark.index.lucene;
 
-import java.util.ArrayList;
-import org.apache.lucene.index.LeafReader;
-import dev.tidemark.index.memory.MemoryReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.History;
@@ -11,6 +8,7 @@ import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.RandomDocuments;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.store.Commit;
@@ -23,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +29,7 @@ import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.CheckIndex;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.AfterEach;
