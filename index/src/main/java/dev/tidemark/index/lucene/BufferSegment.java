@@ -39,7 +39,7 @@ final class BufferSegment extends MutableSegment {
     }
 
     @Override
-    int findLiveDocId(BytesRef idTerm) {
+    int findLiveDocId(BytesRef idTerm, int hash) {
         int docId = segment.findLastDocId(StoredDocuments.ID_FIELD, idTerm);
         return docId >= 0 && isLive(docId) ? docId : -1;
     }

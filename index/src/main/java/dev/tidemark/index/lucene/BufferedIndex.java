@@ -78,7 +78,7 @@ final class BufferedIndex {
     /** Waits for the previous flush if the buffer exceeds {@code maxBufferBytes} before that has ended. */
     void applyRecord(DocumentRecord record, long maxBufferBytes) throws IOException {
         Term id = StoredDocuments.createIdTerm(record.id());
-        int docId = buffer.findLiveDocId(id.bytes());
+        int docId = buffer.findLiveDocId(id.bytes(), IdFilter.hashId(id.bytes()));
         if (docId >= 0) {
             buffer.markDeleted(docId);
         } else {
@@ -135,8 +135,9 @@ final class BufferedIndex {
     }
 
     private boolean deleteDocument(Term id, List<MutableSegment> candidates) throws IOException {
-        for (MutableSegment segment : candidates) {
-            int docId = segment.findLiveDocId(id.bytes());
+        int hash = IdFilter.hashId(id.bytes());
+for (MutableSegment segment : candidates) {
+ int docId = segment.findLiveDocId(id.bytes(), hash);
             if (docId >= 0) {
                 segment.markDeleted(docId);
                 deletions.add(new Deletion(id, segment, docId));
@@ -165,9 +166,10 @@ final class BufferedIndex {
                 FLUSH_EXECUTOR);
     }
 
-    /** Runs on the flush thread. A segment's base reader changes only in {@link #awaitFlush}. */
+    /** Runs on the flush thread. The disk segments and their base readers change only in {@link #awaitFlush}. */
     private DirectoryReader writeChanges(List<Deletion> flushedDeletions, LeafReader documents) throws IOException {
-        for (Deletion deletion : flushedDeletions) {
+for (DiskSegment segment : diskSegments.values()) { segment.ensureIdFilter(); }
+ for (Deletion deletion : flushedDeletions) {
             // The doc id is void if the segment has been merged. A deletion by term cannot reach the id's new document,
             // because addIndexes applies such deletions first.
             if (writer.tryDeleteDocument(deletion.segment().openBaseReader(), deletion.docId()) < 0) {

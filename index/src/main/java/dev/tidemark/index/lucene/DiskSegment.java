@@ -18,6 +18,9 @@ final class DiskSegment extends MutableSegment {
     private LeafReader segment;
     private @Nullable PostingsEnum postings;
 
+/** Null until the flush after the one that produced this segment. */
+private volatile @Nullable IdFilter idFilter;
+
     DiskSegment(LeafReader segment) throws IOException {
         super(copyLiveDocs(segment));
         this.segment = segment;
@@ -30,9 +33,15 @@ final class DiskSegment extends MutableSegment {
         invalidateReader();
     }
 
-    @Override
-    int findLiveDocId(BytesRef idTerm) throws IOException {
-        if (idTerms.seekExact(idTerm)) {
+    /** Runs on the flush thread. */
+void ensureIdFilter() throws IOException {
+if (idFilter == null) { idFilter = new IdFilter(segment); }
+}
+
+@Override
+int findLiveDocId(BytesRef idTerm, int hash) throws IOException {
+ IdFilter filter = idFilter;
+ if ((filter == null || filter.mayContain(hash)) && idTerms.seekExact(idTerm)) {
             postings = idTerms.postings(postings, PostingsEnum.NONE);
             while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
                 if (isLive(postings.docID())) {

@@ -18,8 +18,8 @@ abstract class MutableSegment {
         liveCount = liveDocs.cardinality();
     }
 
-    /** Returns the doc id of the live document with {@code idTerm}, or -1. */
-    abstract int findLiveDocId(BytesRef idTerm) throws IOException;
+    /** Returns the doc id of the live document with {@code idTerm}, or -1. {@code hash} is its {@link IdFilter#hashId}. */
+    abstract int findLiveDocId(BytesRef idTerm, int hash) throws IOException;
 
     /** Returns the documents, with none or some of the deletions. */
     abstract LeafReader openBaseReader();
