@@ -108,28 +108,29 @@ final class InvertedIndex {
         }
 
         /**
-         * Returns a replacement for {@link #readOccurrences} with the doc ids of {@code order}. It distributes all
+         * Returns the occurrences by term ordinal, with the doc ids of {@code order}. It distributes all
          * occurrences by a counting sort, whose cache misses overlap; those of following a list do not.
          */
         IntFunction<LongsRef> sortOccurrences(DocumentOrder order) {
-            int[] termIds = new int[endIndex / OCCURRENCE_LENGTH];
+            int[] termOrdinals = terms.getOrdinals();
+            int[] ordinals = new int[endIndex / OCCURRENCE_LENGTH];
             for (int termId = 0; termId < terms.getTermCount(); termId++) {
-                termIds[lists[termId * 2] / OCCURRENCE_LENGTH] = termId;
+                ordinals[lists[termId * 2] / OCCURRENCE_LENGTH] = termOrdinals[termId];
             }
             int[] documentStarts = new int[order.getDocCount()];
             int[] termStarts = new int[terms.getTermCount() + 1];
             for (int index = OCCURRENCE_LENGTH; index < endIndex; index += OCCURRENCE_LENGTH) {
-                int termId = termIds[index / OCCURRENCE_LENGTH];
+                int ordinal = ordinals[index / OCCURRENCE_LENGTH];
                 int nextIndex = occurrences[index + NEXT];
-                termIds[nextIndex < endIndex ? nextIndex / OCCURRENCE_LENGTH : 0] = termId;
+                ordinals[nextIndex < endIndex ? nextIndex / OCCURRENCE_LENGTH : 0] = ordinal;
                 int docId = order.getReaderDocId(occurrences[index + DOC_ID]);
                 if (docId >= 0) {
-                    termStarts[termId + 1]++;
+                    termStarts[ordinal + 1]++;
                     documentStarts[docId] = documentStarts[docId] == 0 ? index : documentStarts[docId];
                 }
             }
-            for (int termId = 0; termId < terms.getTermCount(); termId++) {
-                termStarts[termId + 1] += termStarts[termId];
+            for (int ordinal = 0; ordinal < terms.getTermCount(); ordinal++) {
+                termStarts[ordinal + 1] += termStarts[ordinal];
             }
             long[] sorted = new long[termStarts[terms.getTermCount()]];
             int[] termEnds = termStarts.clone();
@@ -138,11 +139,11 @@ final class InvertedIndex {
                 for (int index = documentStarts[docId];
                         index != 0 && index < endIndex && occurrences[index + DOC_ID] == segmentDocId;
                         index += OCCURRENCE_LENGTH) {
-                    sorted[termEnds[termIds[index / OCCURRENCE_LENGTH]]++] =
+                    sorted[termEnds[ordinals[index / OCCURRENCE_LENGTH]]++] =
                             encodeOccurrence(docId, occurrences[index + POSITION]);
                 }
             }
-            return termId -> new LongsRef(sorted, termStarts[termId], termEnds[termId] - termStarts[termId]);
+            return ordinal -> new LongsRef(sorted, termStarts[ordinal], termEnds[ordinal] - termStarts[ordinal]);
         }
     }
 }

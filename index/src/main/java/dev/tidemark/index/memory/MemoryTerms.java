@@ -88,8 +88,8 @@ final class MemoryTerms extends Terms {
     private final class MemoryTermsEnum extends BaseTermsEnum {
         private final TermTable.View terms = index.terms();
         private final BytesRef term = new BytesRef();
-        private final IntFunction<LongsRef> occurrenceReader =
-                order.isSorted() ? index.sortOccurrences(order) : index::readOccurrences;
+        private final @Nullable IntFunction<LongsRef> sortedOccurrences =
+                order.isSorted() ? index.sortOccurrences(order) : null;
         private int termId = TermTable.ABSENT;
 
         /** The ordinal of the last term that was reached by its ordinal. */
@@ -191,7 +191,9 @@ final class MemoryTerms extends Terms {
 
         private LongsRef getOccurrences() {
             if (occurrences == null) {
-                occurrences = occurrenceReader.apply(termId);
+                occurrences = sortedOccurrences == null
+                        ? index.readOccurrences(termId)
+                        : sortedOccurrences.apply((int) ord());
             }
             return occurrences;
         }

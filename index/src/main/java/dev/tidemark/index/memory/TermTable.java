@@ -3,12 +3,8 @@ package dev.tidemark.index.memory;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.BytesRefComparator;
 import org.apache.lucene.util.StringHelper;
-import org.apache.lucene.util.StringSorter;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct terms from 0 in the order of their arrival. One thread adds terms while others read views. */
@@ -211,12 +207,15 @@ final class TermTable {
             if (oldIds.length == termCount) {
                 return oldIds;
             }
+            int[] newIds = TermSorter.sortTerms(this, oldIds.length);
+            if (oldIds.length == 0) {
+                return newIds;
+            }
             int[] merged = new int[termCount];
             BytesRef term = new BytesRef();
             int copiedCount = 0;
             int mergedCount = 0;
-            for (int termId :
-                    sortTerms(IntStream.range(oldIds.length, termCount).toArray())) {
+            for (int termId : newIds) {
                 int runLength = findCeilingIndex(oldIds, copiedCount, getTerm(termId, term)) - copiedCount;
                 System.arraycopy(oldIds, copiedCount, merged, mergedCount, runLength);
                 copiedCount += runLength;
@@ -225,23 +224,6 @@ final class TermTable {
             }
             System.arraycopy(oldIds, copiedCount, merged, mergedCount, oldIds.length - copiedCount);
             return merged;
-        }
-
-        private int[] sortTerms(int[] ids) {
-            new StringSorter(BytesRefComparator.NATURAL) {
-                @Override
-                protected void get(BytesRefBuilder builder, BytesRef result, int index) {
-                    getTerm(ids[index], result);
-                }
-
-                @Override
-                protected void swap(int left, int right) {
-                    int id = ids[left];
-                    ids[left] = ids[right];
-                    ids[right] = id;
-                }
-            }.sort(0, ids.length);
-            return ids;
         }
     }
 }
