@@ -136,8 +136,8 @@ final class BufferedIndex {
 
     private boolean deleteDocument(Term id, List<MutableSegment> candidates) throws IOException {
         int hash = IdFilter.hashId(id.bytes());
-for (MutableSegment segment : candidates) {
- int docId = segment.findLiveDocId(id.bytes(), hash);
+        for (MutableSegment segment : candidates) {
+            int docId = segment.findLiveDocId(id.bytes(), hash);
             if (docId >= 0) {
                 segment.markDeleted(docId);
                 deletions.add(new Deletion(id, segment, docId));
@@ -168,8 +168,10 @@ for (MutableSegment segment : candidates) {
 
     /** Runs on the flush thread. The disk segments and their base readers change only in {@link #awaitFlush}. */
     private DirectoryReader writeChanges(List<Deletion> flushedDeletions, LeafReader documents) throws IOException {
-for (DiskSegment segment : diskSegments.values()) { segment.ensureIdFilter(); }
- for (Deletion deletion : flushedDeletions) {
+        for (DiskSegment segment : diskSegments.values()) {
+            segment.ensureIdFilter();
+        }
+        for (Deletion deletion : flushedDeletions) {
             // The doc id is void if the segment has been merged. A deletion by term cannot reach the id's new document,
             // because addIndexes applies such deletions first.
             if (writer.tryDeleteDocument(deletion.segment().openBaseReader(), deletion.docId()) < 0) {

@@ -18,8 +18,8 @@ final class DiskSegment extends MutableSegment {
     private LeafReader segment;
     private @Nullable PostingsEnum postings;
 
-/** Null until the flush after the one that produced this segment. */
-private volatile @Nullable IdFilter idFilter;
+    /** Null until the flush after the one that produced this segment. */
+    private volatile @Nullable IdFilter idFilter;
 
     DiskSegment(LeafReader segment) throws IOException {
         super(copyLiveDocs(segment));
@@ -34,14 +34,16 @@ private volatile @Nullable IdFilter idFilter;
     }
 
     /** Runs on the flush thread. */
-void ensureIdFilter() throws IOException {
-if (idFilter == null) { idFilter = new IdFilter(segment); }
-}
+    void ensureIdFilter() throws IOException {
+        if (idFilter == null) {
+            idFilter = new IdFilter(segment);
+        }
+    }
 
-@Override
-int findLiveDocId(BytesRef idTerm, int hash) throws IOException {
- IdFilter filter = idFilter;
- if ((filter == null || filter.mayContain(hash)) && idTerms.seekExact(idTerm)) {
+    @Override
+    int findLiveDocId(BytesRef idTerm, int hash) throws IOException {
+        IdFilter filter = idFilter;
+        if ((filter == null || filter.mayContain(hash)) && idTerms.seekExact(idTerm)) {
             postings = idTerms.postings(postings, PostingsEnum.NONE);
             while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
                 if (isLive(postings.docID())) {

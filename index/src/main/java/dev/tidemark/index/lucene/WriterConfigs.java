@@ -30,6 +30,7 @@ final class WriterConfigs {
         TieredMergePolicy mergePolicy = new TieredMergePolicy().setFloorSegmentMB(FLOOR_SEGMENT_MEGABYTES);
         mergePolicy.setNoCFSRatio(0);
         return new IndexWriterConfig(schema.getAnalyzer())
+                .setCodec(new MergeCodec())
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(mergePolicy)
                 .setMergeScheduler(new BackgroundMergeScheduler(onMergeFailure))

@@ -1,0 +1,78 @@
+package dev.tidemark.index.lucene;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.codecs.FieldsConsumer;
+import org.apache.lucene.codecs.FieldsProducer;
+import org.apache.lucene.codecs.NormsProducer;
+import org.apache.lucene.codecs.PostingsFormat;
+import org.apache.lucene.codecs.lucene104.Lucene104Codec;
+import org.apache.lucene.codecs.lucene104.Lucene104PostingsFormat;
+import org.apache.lucene.index.Fields;
+import org.apache.lucene.index.MergeState;
+import org.apache.lucene.index.SegmentReadState;
+import org.apache.lucene.index.SegmentWriteState;
+
+/**
+ * Lucene's default codec, with a cheaper merge of the postings of sorted segments. It writes the same bytes under the
+ * same names, so reading needs only Lucene. See journal/write-cost.md.
+ */
+final class MergeCodec extends Lucene104Codec {
+    /** A merge takes 5 bytes of heap per document. A larger one is left to Lucene, which takes about 1. */
+    private static final long MAX_MERGED_DOC_COUNT = 8_000_000;
+
+    private static final PostingsFormat DEFAULT_FORMAT = new Lucene104PostingsFormat();
+    private static final PostingsFormat MERGING_FORMAT = new PostingsFormat(DEFAULT_FORMAT.getName()) {
+        @Override
+        public FieldsConsumer fieldsConsumer(SegmentWriteState state) throws IOException {
+            return new MergingConsumer(DEFAULT_FORMAT.fieldsConsumer(state));
+        }
+
+        @Override
+        public FieldsProducer fieldsProducer(SegmentReadState state) throws IOException {
+            return DEFAULT_FORMAT.fieldsProducer(state);
+        }
+    };
+
+    @Override
+    public PostingsFormat getPostingsFormatForField(String field) {
+        return MERGING_FORMAT;
+    }
+
+    private static final class MergingConsumer extends FieldsConsumer {
+        private final FieldsConsumer delegate;
+
+        MergingConsumer(FieldsConsumer delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public void write(Fields fields, NormsProducer norms) throws IOException {
+            delegate.write(fields, norms);
+        }
+
+        @Override
+        public void merge(MergeState state, NormsProducer norms) throws IOException {
+            long inputDocCount = Arrays.stream(state.maxDocs).asLongStream().sum();
+            if (inputDocCount > MAX_MERGED_DOC_COUNT) {
+                delegate.merge(state, norms);
+                return;
+            }
+            for (FieldsProducer input : state.fieldsProducers) {
+                if (input != null) {
+                    input.checkIntegrity();
+                }
+            }
+            int docCount = state.segmentInfo.maxDoc();
+            // A single input without deletions, such as that of a flush, keeps its doc ids.
+            boolean unchanged = state.maxDocs.length == 1 && inputDocCount == docCount;
+            delegate.write(
+                    unchanged ? state.fieldsProducers[0] : new MergedFields(state), new HeapNorms(norms, docCount));
+        }
+
+        @Override
+        public void close() throws IOException {
+            delegate.close();
+        }
+    }
+}

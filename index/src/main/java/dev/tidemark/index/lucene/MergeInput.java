@@ -1,0 +1,130 @@
+package dev.tidemark.index.lucene;
+
+import dev.tidemark.index.memory.TermSorter;
+import java.io.IOException;
+import java.util.Objects;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One field of one input of a merge. Postings are decoded a batch at a time, and their doc ids are mapped in a loop of
+ * its own, in which the processor overlaps the cache misses.
+ */
+final class MergeInput {
+    private static final int BATCH_DOC_COUNT = 128;
+
+    /** A batch ends with the document that reaches this many positions. */
+    private static final int BATCH_POSITION_COUNT = 4096;
+
+    private final TermsEnum terms;
+    private final int[] newDocIds;
+    private final boolean hasFrequencies;
+    private final boolean hasPositions;
+    private @Nullable BytesRef term;
+    private long termPrefix;
+    private @Nullable PostingsEnum postings;
+    private int undecodedDocCount;
+
+    private final int[] docIds = new int[BATCH_DOC_COUNT];
+    private final int[] frequencies = new int[BATCH_DOC_COUNT];
+    private final int[] positionStarts = new int[BATCH_DOC_COUNT];
+    private int[] positions = new int[0];
+    private int batchDocCount;
+    private int docIndex;
+
+    MergeInput(Terms field, int[] newDocIds) throws IOException {
+        terms = field.iterator();
+        hasFrequencies = field.hasFreqs();
+        hasPositions = field.hasPositions();
+        this.newDocIds = newDocIds;
+    }
+
+    void advanceTerm() throws IOException {
+        term = terms.next();
+        termPrefix = term == null ? 0 : TermSorter.encodePrefix(term);
+    }
+
+    /** Returns null after the last term. */
+    @Nullable
+    BytesRef getTerm() {
+        return term;
+    }
+
+    int compareTerm(MergeInput other) {
+        return termPrefix != other.termPrefix
+                ? Long.compareUnsigned(termPrefix, other.termPrefix)
+                : Objects.requireNonNull(term).compareTo(other.term);
+    }
+
+    void openPostings(int flags) throws IOException {
+        postings = terms.postings(postings, flags);
+        undecodedDocCount = terms.docFreq();
+        batchDocCount = 0;
+        docIndex = 0;
+    }
+
+    /** Moves to the next live document, and returns its new doc id or {@code NO_MORE_DOCS}. */
+    int advanceDocument() throws IOException {
+        docIndex++;
+        while (docIndex >= batchDocCount) {
+            if (undecodedDocCount == 0) {
+                return DocIdSetIterator.NO_MORE_DOCS;
+            }
+            mapBatch(decodeBatch(Objects.requireNonNull(postings)));
+        }
+        return docIds[docIndex];
+    }
+
+    int getFrequency() {
+        return frequencies[docIndex];
+    }
+
+    int getPosition(int index) {
+        return positions[positionStarts[docIndex] + index];
+    }
+
+    /** Returns the count of documents, deleted ones included. */
+    private int decodeBatch(PostingsEnum source) throws IOException {
+        int maxDocCount = Math.min(undecodedDocCount, BATCH_DOC_COUNT);
+        int docCount = 0;
+        int positionCount = 0;
+        for (; docCount < maxDocCount && positionCount < BATCH_POSITION_COUNT; docCount++) {
+            docIds[docCount] = source.nextDoc();
+            int frequency = hasFrequencies ? source.freq() : 1;
+            frequencies[docCount] = frequency;
+            positionStarts[docCount] = positionCount;
+            if (hasPositions) {
+                if (positions.length < positionCount + frequency) {
+                    positions = ArrayUtil.grow(positions, positionCount + frequency);
+                }
+                for (int index = 0; index < frequency; index++) {
+                    positions[positionCount++] = source.nextPosition();
+                }
+            }
+        }
+        undecodedDocCount -= docCount;
+        return docCount;
+    }
+
+    private void mapBatch(int docCount) {
+        for (int index = 0; index < docCount; index++) {
+            docIds[index] = newDocIds[docIds[index]];
+        }
+        int liveCount = 0;
+        for (int index = 0; index < docCount; index++) {
+            int docId = docIds[index];
+            docIds[liveCount] = docId;
+            frequencies[liveCount] = frequencies[index];
+            positionStarts[liveCount] = positionStarts[index];
+            // Adds 1 unless the doc id is -1, without a branch, which deletions would make unpredictable.
+            liveCount += ~docId >>> 31;
+        }
+        batchDocCount = liveCount;
+        docIndex = 0;
+    }
+}

@@ -1,0 +1,103 @@
+package dev.tidemark.index.lucene;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.index.memory.RandomDocuments;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.apache.lucene.codecs.Codec;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LogDocMergePolicy;
+import org.apache.lucene.index.NoMergePolicy;
+import org.apache.lucene.index.SegmentInfo;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The oracle is the default codec, which must write the same files. */
+class MergeCodecTest {
+    private final Schema schema = Schema.of(RandomDocuments.LAYOUT);
+
+    @ParameterizedTest
+    @CsvSource({"1, 300, 3", "2, 1, 1000", "12, 20, 2", "4, 1200, 5"})
+    void mergeWritesTheSameBytesAsLucene(int segmentCount, int segmentDocCount, int deletionInterval)
+            throws IOException {
+        Map<String, String> expected =
+                mergeSegments(Codec.getDefault(), segmentCount, segmentDocCount, deletionInterval);
+        assertThat(mergeSegments(new MergeCodec(), segmentCount, segmentDocCount, deletionInterval))
+                .containsKeys("doc", "pos", "tim")
+                .isEqualTo(expected);
+    }
+
+    private Map<String, String> mergeSegments(Codec codec, int segmentCount, int segmentDocCount, int deletionInterval)
+            throws IOException {
+        RandomDocuments generator = new RandomDocuments(new Random(1));
+        IndexWriterConfig config = new IndexWriterConfig(schema.getAnalyzer())
+                .setCodec(codec)
+                .setIndexSort(schema.getIndexSort())
+                .setMergePolicy(NoMergePolicy.INSTANCE)
+                .setMergeScheduler(new SerialMergeScheduler());
+        Directory directory = new ByteBuffersDirectory();
+        try (IndexWriter writer = new IndexWriter(directory, config)) {
+            for (int seqNo = 1; seqNo <= segmentCount * segmentDocCount; seqNo++) {
+                DocumentRecord.Put put =
+                        seqNo % 100 == 7 ? createLongDocument(seqNo) : generator.createPut(seqNo, "id-" + seqNo);
+                writer.addDocument(schema.createDocument(put));
+                if (seqNo % segmentDocCount == 0) {
+                    writer.flush();
+                }
+            }
+            for (int seqNo = deletionInterval; seqNo <= segmentCount * segmentDocCount; seqNo += deletionInterval) {
+                writer.deleteDocuments(StoredDocuments.createIdTerm("id-" + seqNo));
+            }
+            writer.commit();
+            LogDocMergePolicy policy = new LogDocMergePolicy();
+            policy.setMergeFactor(100);
+            policy.setNoCFSRatio(0);
+            config.setMergePolicy(policy);
+            writer.forceMerge(1);
+        }
+        return readFiles(directory);
+    }
+
+    /** Its positions fill a batch, and its terms share their first eight bytes. */
+    private static DocumentRecord.Put createLongDocument(int seqNo) {
+        String source = "{\"text\": \"" + "the ".repeat(3000) + "commonprefix" + seqNo + " commonpr\"}";
+        return new DocumentRecord.Put(
+                seqNo, RandomDocuments.INDEX_ID, "id-" + seqNo, 1, source.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the postings files by extension, without the random segment id and the checksum that covers it. */
+    private static Map<String, String> readFiles(Directory directory) throws IOException {
+        SegmentInfo segment = SegmentInfos.readLatestCommit(directory).info(0).info;
+        Map<String, String> files = new TreeMap<>();
+        for (String name : segment.files()) {
+            try (IndexInput input = directory.openInput(name, IOContext.READONCE)) {
+                byte[] bytes = new byte[(int) input.length() - CodecUtil.footerLength()];
+                input.readBytes(bytes, 0, bytes.length);
+                if (name.contains(segment.getCodec().getName())) {
+                    files.put(
+                            name.substring(name.indexOf('.') + 1),
+                            HexFormat.of()
+                                    .formatHex(bytes)
+                                    .replace(HexFormat.of().formatHex(segment.getId()), ""));
+                }
+            }
+        }
+        return files;
+    }
+}
