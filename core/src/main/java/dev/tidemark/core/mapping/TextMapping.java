@@ -26,6 +26,7 @@ public final class TextMapping extends FieldMapping {
     private final Analyzer indexAnalyzer;
     private final Analyzer searchAnalyzer;
     private final int positionGap;
+    private final boolean usesStandardDefaults;
 
     TextMapping(String name, JsonObjectReader parameters, Analyzers analyzers) {
         super(name, parameters, false);
@@ -35,6 +36,9 @@ public final class TextMapping extends FieldMapping {
                 : analyzers.isDefined("default_search") ? "default_search" : "default";
         indexAnalyzer = analyzers.getAnalyzer(analyzerName == null ? "default" : analyzerName);
         searchAnalyzer = analyzers.getAnalyzer(parameters.getString("search_analyzer", defaultSearchName));
+        usesStandardDefaults = indexAnalyzer instanceof StandardAnalyzer standard
+                && standard.getStopwordSet().isEmpty()
+                && standard.getMaxTokenLength() == StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH;
         positionGap = parameters.getInt("position_increment_gap", 100, 0, MAX_POSITION_GAP);
         fieldType.setIndexOptions(
                 switch (parameters.getChoice("index_options", "positions", "docs", "freqs", "offsets")) {
@@ -77,7 +81,10 @@ public final class TextMapping extends FieldMapping {
             checkTermLengths(text);
         }
         if (document != null) {
-            document.add(new Field(getName(), text, fieldType));
+            document.add(
+                    usesStandardDefaults
+                            ? new StandardTextField(getName(), text, fieldType)
+                            : new Field(getName(), text, fieldType));
             addExistsMarker(document);
         }
     }

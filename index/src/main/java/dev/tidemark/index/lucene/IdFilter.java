@@ -41,7 +41,7 @@ final class IdFilter {
     }
 
     private int getWordIndex(int hash) {
-        return (int) (Integer.toUnsignedLong(hash) * words.length >>> Integer.SIZE);
+        return (int) ((Integer.toUnsignedLong(hash) * words.length) >>> Integer.SIZE);
     }
 
     private static long computeMask(int hash) {

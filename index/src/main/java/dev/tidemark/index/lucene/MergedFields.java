@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.apache.lucene.codecs.FieldsProducer;
 import org.apache.lucene.index.Fields;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MergedFields extends Fields {
     private final MergeState state;
-    private final SortedSet<String> fieldNames = new TreeSet<>();
+    private final NavigableSet<String> fieldNames = new TreeSet<>();
 
     /** For each input and each of its documents, the new doc id, or -1 if it is deleted. */
     private final int[][] newDocIds;

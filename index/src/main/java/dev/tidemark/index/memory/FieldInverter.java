@@ -1,5 +1,6 @@
 package dev.tidemark.index.memory;
 
+import dev.tidemark.core.mapping.StandardTextField;
 import java.io.IOException;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -53,6 +54,28 @@ final class FieldInverter {
             addToken(field, field.binaryValue());
             return;
         }
+        AsciiTokenizer tokenizer =
+                field instanceof StandardTextField ? AsciiTokenizer.tryCreate(field.stringValue()) : null;
+        if (tokenizer != null) {
+            readAsciiTokens(field, tokenizer);
+        } else {
+            readTokenStream(field, analyzer);
+        }
+        position += analyzer.getPositionIncrementGap(field.name());
+        offset += analyzer.getOffsetGap(field.name());
+    }
+
+    /** The offsets of these tokens ascend, and are not indexed. */
+    private void readAsciiTokens(IndexableField field, AsciiTokenizer tokenizer) {
+        for (BytesRef term = tokenizer.readTerm(); term != null; term = tokenizer.readTerm()) {
+            position++;
+            checkOrder(field, offset);
+            addToken(field, term);
+        }
+        offset += field.stringValue().length();
+    }
+
+    private void readTokenStream(IndexableField field, Analyzer analyzer) throws IOException {
         try (TokenStream tokens = field.tokenStream(analyzer, null)) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
@@ -61,18 +84,12 @@ final class FieldInverter {
             while (tokens.incrementToken()) {
                 position += increment.getPositionIncrement();
                 overlapCount += increment.getPositionIncrement() == 0 ? 1 : 0;
-                int startOffset = offset + offsets.startOffset();
-                if (position < lastPosition || position > IndexWriter.MAX_POSITION || startOffset < lastStartOffset) {
-                    throw new IllegalArgumentException("field [" + field.name()
-                            + "] has a token out of order, at position " + position + " and offset " + startOffset);
-                }
-                lastPosition = position;
-                lastStartOffset = startOffset;
+                checkOrder(field, offset + offsets.startOffset());
                 addToken(field, term.getBytesRef());
             }
             tokens.end();
-            position += increment.getPositionIncrement() + analyzer.getPositionIncrementGap(field.name());
-            offset += offsets.endOffset() + analyzer.getOffsetGap(field.name());
+            position += increment.getPositionIncrement();
+            offset += offsets.endOffset();
         }
     }
 
@@ -90,6 +107,15 @@ final class FieldInverter {
                                 offset,
                                 0,
                                 uniqueTermCount));
+    }
+
+    private void checkOrder(IndexableField field, int startOffset) {
+        if (position < lastPosition || position > IndexWriter.MAX_POSITION || startOffset < lastStartOffset) {
+            throw new IllegalArgumentException("field [" + field.name() + "] has a token out of order, at position "
+                    + position + " and offset " + startOffset);
+        }
+        lastPosition = position;
+        lastStartOffset = startOffset;
     }
 
     private void addToken(IndexableField field, BytesRef term) {

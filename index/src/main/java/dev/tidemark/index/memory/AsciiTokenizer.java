@@ -1,0 +1,97 @@
+package dev.tidemark.index.memory;
+
+import java.nio.charset.StandardCharsets;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Yields the terms of the standard analyzer for ASCII text, without its scanner, filters and conversions. It implements
+ * the word boundary rules WB5 to WB13b of Unicode Standard Annex 29, and AsciiTokenizerTest compares it with Lucene.
+ */
+final class AsciiTokenizer {
+    /** Text with more characters between two spaces is left to Lucene, which splits a token at 255. */
+    private static final int MAX_WORD_LENGTH = 250;
+
+    private static final int LETTER = 1;
+    private static final int DIGIT = 2;
+    private static final int UNDERSCORE = 4;
+
+    private static final byte[] CLASSES = new byte[128];
+
+    /** For punctuation, the classes of which two characters stay in one token with it between them. */
+    private static final byte[] JOINED_CLASSES = new byte[128];
+
+    static {
+        for (char character = 0; character < CLASSES.length; character++) {
+            CLASSES[character] =
+                    (byte) (Character.isLetter(character) ? LETTER : Character.isDigit(character) ? DIGIT : 0);
+        }
+        CLASSES['_'] = UNDERSCORE;
+        JOINED_CLASSES[':'] = LETTER;
+        JOINED_CLASSES[','] = DIGIT;
+        JOINED_CLASSES[';'] = DIGIT;
+        JOINED_CLASSES['.'] = LETTER | DIGIT;
+        JOINED_CLASSES['\''] = LETTER | DIGIT;
+    }
+
+    private final byte[] text;
+    private final BytesRef term;
+    private int nextIndex;
+
+    private AsciiTokenizer(byte[] text) {
+        this.text = text;
+        term = new BytesRef(text);
+    }
+
+    /** Returns null if {@code text} is not ASCII or has a very long word. */
+    static @Nullable AsciiTokenizer tryCreate(String text) {
+        for (int start = 0; text.length() - start > MAX_WORD_LENGTH; ) {
+            int spaceIndex = text.lastIndexOf(' ', start + MAX_WORD_LENGTH);
+            if (spaceIndex < start) {
+                return null;
+            }
+            start = spaceIndex + 1;
+        }
+        // Any other character takes several bytes, except an unpaired surrogate. That becomes '?', and both end a
+        // token.
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        if (bytes.length != text.length()) {
+            return null;
+        }
+        for (int index = 0; index < bytes.length; index++) {
+            // Both differences are negative only from 'A' to 'Z'.
+            bytes[index] |= (byte) ((('A' - 1 - bytes[index]) & (bytes[index] - 'Z' - 1)) >> 31 & ('a' - 'A'));
+        }
+        return new AsciiTokenizer(bytes);
+    }
+
+    /** Returns a reference that the next call overwrites, or null after the last term. */
+    @Nullable
+    BytesRef readTerm() {
+        for (int index = nextIndex; index < text.length; index++) {
+            int start = index;
+            int termClasses = 0;
+            for (; index < text.length; index++) {
+                int characterClass = CLASSES[text[index]];
+                if (characterClass == 0 && (index == start || !joinsNeighbours(index))) {
+                    break;
+                }
+                termClasses |= characterClass;
+            }
+            if ((termClasses & (LETTER | DIGIT)) != 0) {
+                nextIndex = index + 1;
+                term.offset = start;
+                term.length = index - start;
+                return term;
+            }
+        }
+        return null;
+    }
+
+    private boolean joinsNeighbours(int index) {
+        int joinedClasses = JOINED_CLASSES[text[index]];
+        return joinedClasses != 0
+                && index + 1 < text.length
+                && (joinedClasses & CLASSES[text[index - 1]] & CLASSES[text[index + 1]]) != 0;
+    }
+}
