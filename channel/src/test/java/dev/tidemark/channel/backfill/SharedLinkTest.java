@@ -61,7 +61,7 @@ class SharedLinkTest {
     @Test
     void usesTheSpareCapacityAndYieldsWhenTheLinkShrinks() {
         startBackfill();
-        runLiveStream("start", 16);
+        assertThat(runLiveStream("start", 16).maxLagMs()).isLessThan(350);
         Result steady = runLiveStream("200 Mbit/s", 15);
         assertThat(steady.bulkMegabits()).isGreaterThan(0.8 * 130);
         assertThat(steady.maxLagMs()).isLessThan(350);

@@ -221,19 +221,21 @@ class RelayTreeTest {
         assertThat(shard.getGapCount()).isEqualTo(1);
     }
 
-    @Test
-    void waitsForRestartingRelayThatHoldsThePosition() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void waitsForRestartingRelayThatHoldsThePosition(int emptyRelayCount) {
         SimulatedChannel channel = new SimulatedChannel(7, SHORT_RETENTION, 3, "eu").startNodes();
         channel.setReplayFloor(0);
         channel.runWrites(Duration.ofSeconds(10));
         EU_RELAYS.forEach(channel::killNode);
-        for (String relay : List.of("eu-1", "eu-3")) {
+        for (String relay : List.of("eu-1", "eu-3").subList(0, emptyRelayCount)) {
             channel.wipeDisk(relay);
             channel.startNode(relay);
         }
         CheckedShard shard = channel.subscribeShard("eu", 0, 2);
         channel.simulation.runFor(Duration.ofSeconds(4));
-        assertThat(channel.getLink("eu-1").gapCount()).isEqualTo(1);
+        // A relay skips a gap only with a live peer.
+        assertThat(channel.getLink("eu-1").gapCount()).isEqualTo(emptyRelayCount - 1);
 
         channel.startNode("eu-2");
         channel.runWrites(Duration.ofSeconds(4));

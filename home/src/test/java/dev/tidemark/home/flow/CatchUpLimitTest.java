@@ -4,20 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatchUpLimitTest {
     private static final double OFFERED_RATE = 1000;
     private static final int STEPS_PER_SECOND = 5;
-    private static final int STEP_COUNT = 600 * STEPS_PER_SECOND;
+
+    /** Long enough for a copy at 95% of the write rate to exceed every bound if nothing limits the writes. */
+    private static final int STEP_COUNT = 3600 * STEPS_PER_SECOND;
 
     private record Outcome(double maxBacklogAge, double meanWriteRate) {}
 
     @ParameterizedTest
-    @ValueSource(doubles = {550, 700, 950})
-    void boundsTheBacklogOfASlowerCopy(double copyRate) {
+    @CsvSource({"550, 115", "700, 90", "950, 70"})
+    void boundsTheBacklogOfASlowerCopy(double copyRate, double maxBacklogAge) {
         Outcome outcome = simulateLoad(copyRate, 0);
-        assertThat(outcome.maxBacklogAge()).isLessThan(120);
+        assertThat(outcome.maxBacklogAge()).isLessThan(maxBacklogAge);
         assertThat(outcome.meanWriteRate()).isGreaterThan(0.95 * copyRate);
     }
 
