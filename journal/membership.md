@@ -66,3 +66,12 @@ gateway that had just started still took up to 4.7 s, which broke the 3 s lag li
 was about 100, so the share of the cold JVM in that is not known.
 
 The model with two ticks did not finish in 15 minutes.
+
+## A handover left writes unknown
+
+On two cores, `MembershipIT` once got ten 503s while the leader was being replaced. Before a handover the log refuses new
+entries and commits those that it has. But the proposer stopped at the first refusal, and reported as unknown both the
+entries that were about to commit and the refused one, which it had already counted as appended. It needs only a batch
+that is sealed within one commit's time, so the test's light load had rarely hit it. The proposer now keeps a refused
+entry unappended, and stops once the earlier ones have completed. A request whose records span a committed and a refused
+batch is still reported as unknown.

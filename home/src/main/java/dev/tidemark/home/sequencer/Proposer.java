@@ -1,5 +1,6 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
@@ -261,19 +262,37 @@ public final class Proposer {
 
     private void appendWhenInOrder(Proposal encoded, byte[] payload) {
         encoded.payload = payload;
+        appendEncodedProposals();
+    }
+
+    private void appendEncodedProposals() {
         while (!stopped && !unappended.isEmpty()) {
             Proposal proposal = unappended.getFirst();
             if (proposal.payload == null) {
+                return;
+            }
+            CompletableFuture<Long> result = term.log().append(term.term(), proposal.payload);
+            if (isRefused(result)) {
+                // Before a handover the log refuses new entries, but commits those that it has. Stopping before they
+                // complete would leave their outcome unknown. Each completion leads here again.
+                if (appended.isEmpty()) {
+                    loop.execute(() -> completeProposal(proposal, false));
+                }
                 return;
             }
             appended.addLast(unappended.removeFirst());
             if (!proposal.records.isEmpty()) {
                 appendedSeqNo = proposal.records.getLast().seqNo();
             }
-            term.log()
-                    .append(term.term(), proposal.payload)
-                    .whenComplete((_, failure) -> loop.execute(() -> completeProposal(proposal, failure == null)));
+            result.whenComplete((_, failure) -> loop.execute(() -> completeProposal(proposal, failure == null)));
         }
+    }
+
+    /** Returns whether an entry is known never to enter the log. */
+    private static boolean isRefused(CompletableFuture<Long> result) {
+        return result.isCompletedExceptionally()
+                && result.exceptionNow() instanceof LeadershipLostException lost
+                && !lost.isPossiblyCommitted();
     }
 
     private void completeProposal(Proposal proposal, boolean committed) {
@@ -283,6 +302,7 @@ public final class Proposer {
         if (committed) {
             appended.remove(proposal);
             proposal.committed.complete(null);
+            appendEncodedProposals();
         } else {
             onLeadershipLost.run();
         }

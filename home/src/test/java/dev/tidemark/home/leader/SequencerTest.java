@@ -1,5 +1,7 @@
 package dev.tidemark.home.leader;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static dev.tidemark.home.leader.Writes.createUpdate;
@@ -146,6 +148,27 @@ class SequencerTest {
         home.changeLeader();
         home.simulation.runFor(Duration.ofSeconds(1));
         assertThat(responses).extracting(SequencerTest::getFailureStatus).containsOnly(HomeClient.NOT_LEADER_STATUS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void leavesNoOutcomeUnknownInAHandover(long seed) {
+        SimulatedHome home = new SimulatedHome(seed, Map.of());
+        home.createIndex(INDEX_NAME, "");
+        List<CompletableFuture<?>> responses = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            home.draining = i >= 50;
+            responses.add(home.send(new WriteRequest(List.of(createIndexWrite("id" + i, "{}")))));
+            home.simulation.runFor(Duration.ofMillis(1));
+        }
+        home.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(responses).allMatch(CompletableFuture::isDone);
+        List<CompletableFuture<?>> failed = responses.stream().filter(CompletableFuture::isCompletedExceptionally).toList();
+        assertThat(failed).extracting(SequencerTest::getFailureStatus).containsOnly(HomeClient.NOT_LEADER_STATUS);
+        assertThat(home.listCommittedRecords())
+                .filteredOn(DocumentRecord.class::isInstance)
+                .hasSize(responses.size() - failed.size());
     }
 
     @Test

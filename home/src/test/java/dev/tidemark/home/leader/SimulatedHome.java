@@ -57,6 +57,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     /** While true, nothing commits, as for a leader that is cut off and does not know it. */
     boolean isolated;
 
+    /** While true, the log refuses new entries and commits those that it has, as before a handover. */
+    boolean draining;
+
     private final RoleContext context;
     private final Endpoint client;
     private final LeaderService service;
@@ -154,7 +157,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
 
     @Override
     public CompletableFuture<Long> append(long term, byte[] payload) {
-        if (term != currentTerm) {
+        if (term != currentTerm || draining) {
             return CompletableFuture.failedFuture(new LeadershipLostException("deposed", false));
         }
         Append append = new Append(payload, new CompletableFuture<>());
