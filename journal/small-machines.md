@@ -82,3 +82,19 @@ at normal priority. What this costs searches during a rebuild on dedicated nodes
 `ScopedMemoryAccess.closeScope0`, a handshake with all threads of the JVM (490 here), and `/proc` showed one pool with
 30,000 context switches a second. A flush of `IndexWriter` closes at least three such files, two of them temporary.
 Fewer commits avoid most of it in the demo. Reading small temporary files without a mapping was not tried.
+
+With 30 writes/s as the default, three runs from one fresh clone had traffic after 18 to 21 s (plus 10 s for the first
+build), rebuilt in 23, 17 and 21 s, and had shown the outage 73 to 80 s after the start. No request failed. The displayed
+`lag_ms` of connected regions had medians of 579, 563 and 567 ms, and maxima of 2,560, 1,303 and 1,441 ms.
+
+## The tests on two cores
+
+The unit tests and linters take 10 to 11 minutes, and the tests on real processes about 55. The first runs found:
+
+- `bench` sends 100 probes a second to each region, which overloads six nodes on two cores: acknowledgements took up to
+  18 s. `ToolCommandsIT` allows that, but `--kill leader` failed when the gateway named no leader, and the report had no WAN
+  bytes when the samples timed out. Both now retry. The test's load is unchanged.
+- A race in the leader's handover ([membership.md](membership.md)), and an outdated set-up in `VerifyIT`
+  ([test-changes.md](test-changes.md)). Neither depends on the core count.
+
+`DelayedDeliveryIT`, which once measured 4.6 s here, passed its 3 s limit in both runs. We did not find out which change did that.

@@ -63,7 +63,7 @@ second: a restarted node was not current after 6 s, and a second failure in that
   machine. The reason given was `timer_scale: 5`, but no node fails while that lag is measured, and the stored 6 MB cross
   the link in about 7 s, so a rebuild that starved the live stream completely would have passed. The limit is 3 s again.
   The load is unchanged, because nothing shows yet whether the CPU or the pacing caused the 4.6 s, and a smaller load
-  also means a slower link. The test has not passed on two cores.
+  also means a slower link. It has since passed on two cores ([small-machines.md](small-machines.md)).
 - **`CutoverIT`** ran two rounds there in place of four. That never killed the node that is only an index node, and never
   killed before the cutover request. It runs four again, which takes about two more minutes on two cores.
 - **`AuditIT`** allows 15 s on small machines (`TestCluster.MAX_LAG`). It does kill nodes, and failure detection is five

@@ -1,6 +1,5 @@
 package dev.tidemark.home.sequencer;
 
-import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
@@ -14,6 +13,7 @@ import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.SourceDelta;
 import java.time.Duration;

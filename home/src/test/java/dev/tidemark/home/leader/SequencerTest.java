@@ -1,7 +1,5 @@
 package dev.tidemark.home.leader;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static dev.tidemark.home.leader.Writes.createUpdate;
@@ -35,6 +33,8 @@ import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class SequencerTest {
@@ -164,7 +164,9 @@ class SequencerTest {
         home.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(responses).allMatch(CompletableFuture::isDone);
-        List<CompletableFuture<?>> failed = responses.stream().filter(CompletableFuture::isCompletedExceptionally).toList();
+        List<CompletableFuture<?>> failed = responses.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .toList();
         assertThat(failed).extracting(SequencerTest::getFailureStatus).containsOnly(HomeClient.NOT_LEADER_STATUS);
         assertThat(home.listCommittedRecords())
                 .filteredOn(DocumentRecord.class::isInstance)
