@@ -55,6 +55,15 @@ sort took the flush's postings from 9% to 3%. Merges are now the largest part, a
 - **"A reader without deletions is the simplest input for `addIndexes`."** Without live docs, the merge copies every
   doc-values term, also those of the omitted documents, and `CheckIndex` rejects the unused ordinals.
 
+## Two bugs that a review found
+- **A numeric `terms` query missed documents in memory**, all 19 in a test. Lucene promises visitors that one-dimensional
+  points ascend, and `PointInSetQuery` merges its values with them. The segment visited them in order of arrival, and the
+  comparison with Lucene sorted its lines before comparing. Points are now sorted on first use, only the new ones each time.
+- **Held ticks kept their buffers on the heap, outside the budget.** While the read point stalls, a replica holds two ticks per
+  level. By estimate, seven minutes leave 13 with a buffer of their own, or over half of the heap on a node whose buffers are
+  limited by its budget. Beyond four open readers the buffer now shrinks in proportion: with 26, from 133 documents to 18 in a
+  test. It costs more flushes during such a stall. No heap was measured on a cluster.
+
 ## Not built: price changes in place
 They are half of the writes and are indexed whole. Patching the price, `_seq_no` and source over a disk segment would save
 about 50 µs per write. But `_seq_no` is the last key of the index sort, which makes ties break alike on every replica, and

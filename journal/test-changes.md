@@ -124,4 +124,47 @@ the `.dvd` files after a rebuild has written them.
 
 Two tests edit the Lucene segments of a commit, and first wait until those hold the last document. Since new documents stay
 in memory until a flush, and a flush needs further records, that wait never ended. It now indexes and deletes one more
-document at each poll. The planted differences, the assertions and the timeouts are unchanged. Not yet second-read.
+document at each poll. The planted differences, the assertions and the timeouts are unchanged.
+
+## Second reading of every change since `dc10eaa`
+
+The reader, a model that wrote none of these changes, read the whole diff of the tests and of `rig`. For the simulation's
+checkers it planted defects in the product, one at a time, and ran seeds from 1.
+
+| checker | planted defect | seeds that failed | verdict |
+| --- | --- | --- | --- |
+| `DurabilityChecker` | A replica that stays placed is deleted | 43 of 100 | As strict |
+| | A moved replica is deleted at once, whatever its successor holds | 4 of 1,000 | |
+| `IsolatedPowerLoss` | Merging the peers never gives a floor | 14 of 150 | As strict |
+| | One empty register already prevents a floor | 6 of 400 | |
+| `LastingFault` | The relays ignore all replicas while one node has been silent for 20 to 30 s | 3 of 500 | As strict |
+
+The old rule of `DurabilityChecker` ran beside the new one, and they agreed on all 1,057 deletions of a shard that the point
+read. Without a defect, neither new exemption of the other two checkers applied once in 1,000 seeds. One gap is older than the
+change: removing only the wait for the new holders failed none of 300 seeds, probably because they are ready within the 2 s
+that a deletion waits anyway.
+
+| change | verdict |
+| --- | --- |
+| `SharedLinkTest`, a ramp of 16 s | **Less strict, with a good reason.** With 8 s the next window carries 62 Mbit/s, and 104 are required. The faster ramp caused 7.5 s of lag on a real link. The window now carries 108, so a still slower ramp fails. The ramp's own lag, never checked before, now has the steady limit. |
+| `CatchUpLimitTest`, 120 s for 25 | **Less strict, because the product is.** The test was renamed, not deleted. Its case at 95% of the write rate had become vacuous: in 600 s that copy falls only 30 s behind, so no limit started. It now runs for an hour, with bounds of 115, 90 and 70 s. The cost stands: if the current copy dies beside one at 55% of the write rate, the region is up to 109 s behind. The gain has not been measured. |
+| `RelayTreeTest`, two empty relays | As strict, but another scenario. The original one, with one empty relay, is back beside it. |
+| `RelayTreeTest`, a conflicting home | Stricter: three more cases, and the old one writes for 2 s, not 1. |
+| `RecoveryTest.flippedByte…` | Stricter: both kinds of file, and the copied bytes must rise after the damage. |
+| `VerifyIT` | As strict. The transient document is deleted in the same bulk, and the expected differences are the same. |
+| `DemoIT` | As strict above four cores. On four or fewer the demo itself has five processes, and all must still end. |
+| `ReadFailuresTest`, another query | As strict: a search for all documents no longer takes the searcher where the test blocks. |
+| `DocumentCodecTest` | The format that it tested is gone. The replacement omits tombstones, which `DocumentStoreTest` covers. |
+| `ShapedLink`, the index module's models, `OpenSearchProcess` | New abilities, or moved. A deep queue is the default, as before. |
+| `bench` | No check was weakened. `--skip-probes` omits the lag and the sampled checks, so such a run is no evidence for P1. |
+
+### What the memory segment had made vacuous
+- **`SearchResultsTest` and `ReadFailuresTest`** imitated a memory segment with an unsorted Lucene one. They now search real
+  shard storage, with both kinds of segment.
+- **`OpenSearchDifferentialIT`** passed although a numeric `terms` query was wrong in memory. It now waits for a flush in every
+  shard and then loads more. With that bug planted again, it fails.
+- **`CatchUpIT`'s corrupt file** was the newest `.dvd` of any index, and its own index had none. It now damages a flushed
+  segment of the index that it then verifies.
+- **Not vacuous:** `DiskFaultIT` damages no index file, and `BlockChecksumsTest` writes its own segments. One run of the audit
+  committed 49 segments that were flushed from memory and 40 from backfills, and `corrupt_file` draws `buffered.records` as a
+  kind of its own. That run committed only one merged segment, so merges rest on `LuceneWriterTest` and on `bench`.
