@@ -146,7 +146,7 @@ that a deletion waits anyway.
 
 | change | verdict |
 | --- | --- |
-| `SharedLinkTest`, a ramp of 16 s | **Less strict, with a good reason.** With 8 s the next window carries 62 Mbit/s, and 104 are required. The faster ramp caused 7.5 s of lag on a real link. The window now carries 108, so a still slower ramp fails. The ramp's own lag, never checked before, now has the steady limit. |
+| `SharedLinkTest`, a ramp of 16 s | **Less strict, with a good reason.** With 8 s the next window carries 62 Mbit/s, and 104 are required. The faster ramp was one cause of 7.5 s of lag on a real link. The window now carries 108, so a still slower ramp fails. The ramp's own lag, never checked before, now has the steady limit. |
 | `CatchUpLimitTest`, 120 s for 25 | **Less strict, because the product is.** The test was renamed, not deleted. Its case at 95% of the write rate had become vacuous: in 600 s that copy falls only 30 s behind, so no limit started. It now runs for an hour, with bounds of 115, 90 and 70 s. The cost stands: if the current copy dies beside one at 55% of the write rate, the region is up to 109 s behind. The gain has not been measured. |
 | `RelayTreeTest`, two empty relays | As strict, but another scenario. The original one, with one empty relay, is back beside it. |
 | `RelayTreeTest`, a conflicting home | Stricter: three more cases, and the old one writes for 2 s, not 1. |
@@ -161,9 +161,9 @@ that a deletion waits anyway.
 ### What the memory segment had made vacuous
 - **`SearchResultsTest` and `ReadFailuresTest`** imitated a memory segment with an unsorted Lucene one. They now search real
   shard storage, with both kinds of segment.
-- **`OpenSearchDifferentialIT`** passed although a numeric `terms` query was wrong in memory. It now waits for a flush in every
-  shard and then loads more. With that bug planted again, it fails.
-- **`CatchUpIT`'s corrupt file** was the newest `.dvd` of any index, and its own index had none. It now damages a flushed
+- **`OpenSearchDifferentialIT`** reached either kind of segment only by its timing. It now waits for a flush in every
+  shard and then loads more. With the bug in numeric `terms` queries planted again, it reports 96 differences.
+- **`CatchUpIT`'s corrupt file** was the newest `.dvd` of any index, and its own index was too new to have one. It now damages a flushed
   segment of the index that it then verifies.
 - **Not vacuous:** `DiskFaultIT` damages no index file, and `BlockChecksumsTest` writes its own segments. One run of the audit
   committed 49 segments that were flushed from memory and 40 from backfills, and `corrupt_file` draws `buffered.records` as a
