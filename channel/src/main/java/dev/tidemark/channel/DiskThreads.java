@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Creates the executor on which a role's segment log blocks. */
 public final class DiskThreads {
-    private static final int THREAD_COUNT = 4;
+    public static final int THREAD_COUNT = 5;
 
     private DiskThreads() {}
 

@@ -38,6 +38,10 @@ import java.util.function.UnaryOperator;
 /** The index role of a node: its replicas on Lucene, and the searches on them. */
 public final class IndexRole implements ShardViews, AutoCloseable {
     private static final int DISK_THREAD_COUNT = 8;
+
+    /** A replica that catches up runs steps of seconds. The serving replicas must not wait for its thread. */
+    private static final int LIVE_THREADS_PER_CORE = 4;
+
     private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
     /** Applies to refreshes, merges and scans while there are no searches. */
@@ -61,7 +65,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         int coreCount = Runtime.getRuntime().availableProcessors();
         LiveDelayMonitor liveDelays = new LiveDelayMonitor(context.loop(), this::executeSearchProbe);
         IndexExecutors executors = new IndexExecutors(
-                createPool("index-live-", Math.max(4, coreCount), UnaryOperator.identity()),
+                createPool("index-live-", LIVE_THREADS_PER_CORE * coreCount, UnaryOperator.identity()),
                 createPool("index-background-", Math.max(4, coreCount), ThreadPriority::createBulkFactory),
                 createBulkExecutor(context, coreCount, liveDelays),
                 createPool("index-disk-", DISK_THREAD_COUNT, UnaryOperator.identity()));

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ abstract class LogCursor<T> {
         this.log = log;
         this.afterSeqNo = afterSeqNo;
     }
+
+    /** Starts {@code read} now or later. It runs its argument when it has ended. */
+    abstract void scheduleRead(long afterSeqNo, Consumer<Runnable> read);
 
     /** Converts a batch on the disk executor. */
     abstract T convertBatch(Batch batch);
@@ -59,12 +63,16 @@ abstract class LogCursor<T> {
                 continue;
             }
             reading = true;
-            log.readBatches(afterSeqNo, this::convertBatch, items -> {
-                reading = false;
-                atHole = items.isEmpty();
-                readAhead.addAll(items);
-                onReadDone.run();
-            });
+            scheduleRead(
+                    afterSeqNo,
+                    onEnded -> log.readBatches(afterSeqNo, this::convertBatch, items -> {
+                        reading = false;
+                        atHole = items.isEmpty();
+                        readAhead.addAll(items);
+                        // The next read joins the queue before this one leaves it, and so keeps its priority.
+                        onReadDone.run();
+                        onEnded.run();
+                    }));
         }
         if (atHole || sender.isPartialFrameDue()) {
             flushBuffer(sender);
@@ -78,6 +86,11 @@ abstract class LogCursor<T> {
     static final class Unfiltered extends LogCursor<Batch> {
         Unfiltered(SegmentLog log, long afterSeqNo) {
             super(log, afterSeqNo);
+        }
+
+        @Override
+        void scheduleRead(long afterSeqNo, Consumer<Runnable> read) {
+            read.accept(() -> {});
         }
 
         @Override
@@ -106,16 +119,24 @@ abstract class LogCursor<T> {
 
         private final ShardFilter filter;
         private final DecodedBatchCache cache;
+        private final FilteredReadQueue reads;
         private final List<LogRecord> buffer = new ArrayList<>();
         private long bufferBytes;
         private long sentSeqNo;
         private long bufferedSeqNo;
 
-        Filtered(SegmentLog log, long afterSeqNo, ShardFilter filter, DecodedBatchCache cache) {
+        Filtered(
+                SegmentLog log, long afterSeqNo, ShardFilter filter, DecodedBatchCache cache, FilteredReadQueue reads) {
             super(log, afterSeqNo);
             this.filter = filter;
             this.cache = cache;
+            this.reads = reads;
             this.sentSeqNo = afterSeqNo;
+        }
+
+        @Override
+        void scheduleRead(long afterSeqNo, Consumer<Runnable> read) {
+            reads.submitRead(afterSeqNo, read);
         }
 
         @Override

@@ -45,6 +45,7 @@ public final class Publisher implements AutoCloseable {
     private final Supplier<Upstream> upstream;
     private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
     private final DecodedBatchCache decodedBatches = new DecodedBatchCache();
+    private final FilteredReadQueue filteredReads = new FilteredReadQueue();
     private final Counter retransmitCounter;
     private final List<EventLoop.Timer> timers;
     private long bytesThisSecond;
@@ -110,7 +111,7 @@ public final class Publisher implements AutoCloseable {
             ShardFilter filter = request.filter();
             LogCursor<?> cursor = filter == null
                     ? new LogCursor.Unfiltered(log, request.afterSeqNo())
-                    : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedBatches);
+                    : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedBatches, filteredReads);
 
             FrameSender sender =
                     new FrameSender(context, subscriber, request, () -> logBytesPerSecond, retransmitCounter);

@@ -62,6 +62,7 @@ final class Replica {
     private final NavigableSet<Long> uncommittedExactSeqNos = new TreeSet<>();
 
     private @Nullable PointReplay pointReplay;
+    private boolean pointReplayOvertaken;
     private boolean loaded;
 
     Replica(NodeServices services, Host host, ShardId shard, Generation generation) {
@@ -193,9 +194,11 @@ final class Replica {
     private void maybeReplayPoint(RegionSnapshot region) {
         long pointSeqNo = region.getPointSeqNo();
         if (pointReplay != null && pointReplay.getPointSeqNo() != pointSeqNo) {
+            pointReplayOvertaken = !heldTicks.containsTick(pointReplay.getPointSeqNo());
             pointReplay.stop();
             pointReplay = null;
         }
+        pointReplayOvertaken &= !heldTicks.containsTick(pointSeqNo);
         StreamPosition position = feed.findPosition().orElse(null);
         if (pointReplay != null
                 || position == null
@@ -205,7 +208,9 @@ final class Replica {
                 || !region.isReadAtPoint(shard)) {
             return;
         }
-        if (region.isPointHeldByPeer(shard) && !host.getPointHistory().isUnchangedFor(REDUNDANT_POINT_REPLAY_DELAY)) {
+        // A point that moves before it is reopened makes the replay useless, and its cost delays whatever is behind.
+        if ((pointReplayOvertaken || region.isPointHeldByPeer(shard))
+                && !host.getPointHistory().isUnchangedFor(REDUNDANT_POINT_REPLAY_DELAY)) {
             return;
         }
         Commit base = keeper.findExactCommit(pointSeqNo).orElse(null);
