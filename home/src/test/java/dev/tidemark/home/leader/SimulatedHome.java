@@ -1,5 +1,8 @@
 package dev.tidemark.home.leader;
 
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.StoreUpdate;
+import org.jspecify.annotations.Nullable;
 import static dev.tidemark.home.TestTopology.TOPOLOGY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,7 +47,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The real leader code over a simulated log, store and worker pool, each with random delays. */
+/** The real leader code over a simulated log and worker pool, and a simulated or real store, each with random delays. */
 final class SimulatedHome implements ReplicatedLog, DocumentReader {
     private static final long MILLISECOND_NANOS = 1_000_000;
 
@@ -60,13 +63,18 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     /** While true, the log refuses new entries and commits those that it has, as before a handover. */
     boolean draining;
 
+    /** The usual maximum delay between a commit and its write to the store. */
+    int maxStoreDelayMs = 10;
+
     private final RoleContext context;
+    private final List<StoreUpdate> committedUpdates = new ArrayList<>();
     private final Endpoint client;
     private final LeaderService service;
     private final CommitTimeline timeline;
     private final Deque<Append> uncommitted = new ArrayDeque<>();
     private final Map<DocumentKey, DocumentState> documents = new HashMap<>();
     private AppliedState applied = AppliedState.createEmpty(TOPOLOGY);
+    private @Nullable DocumentStore store;
     private int storedBatchCount;
     private long currentTerm;
 
@@ -78,6 +86,18 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         timeline = new CommitTimeline(context.loop().getNanoTime());
         service = new LeaderService(context, context.loop(), this, timeline, this::findLeader);
         startTerm();
+    }
+
+    /** As {@link #changeLeader()}. The next leader reads {@code nextStore}, after replaying the entries that it lacks. */
+    void changeLeader(DocumentStore nextStore) {
+        store = nextStore;
+        storedBatchCount = Math.toIntExact(nextStore.getState().position().index() + 1);
+        while (storedBatchCount < committedBatches.size()) {
+            storeBatches(Math.min(
+                    committedBatches.size(),
+                    storedBatchCount + 1 + simulation.getRandom().nextInt(20)));
+        }
+        changeLeader();
     }
 
     /** Deposes the leader. The next one commits a random prefix of the uncommitted entries. */
@@ -179,19 +199,23 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         LogEntry entry = LogEntry.decodeEntry(payload);
         Batch batch = entry.batch();
         assertThat(batch.firstSeqNo()).isEqualTo(applied.seqNo() + 1);
-        applied = new AppliedState(
-                LogPosition.NONE,
+        applied = new AppliedState(new LogPosition(1, committedBatches.size()),
                 batch.lastSeqNo(),
                 Objects.requireNonNullElse(batch.tick(), applied.tick()),
                 batch.findCatalog().orElse(applied.catalog()));
         timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
         committedBatches.add(batch);
+ committedUpdates.add(new StoreUpdate(applied, batch, entry.deltasBySeqNo()));
         commitNanos.add(simulation.getNanoTime());
         int batchCount = committedBatches.size();
-        runLater(10, () -> storeBatches(batchCount));
+        runLater(maxStoreDelayMs, () -> storeBatches(batchCount));
     }
 
     private void storeBatches(int batchCount) {
+        if (store != null && storedBatchCount < batchCount) {
+            store.writeUpdates(committedUpdates.subList(storedBatchCount, batchCount));
+            storedBatchCount = batchCount;
+        }
         while (storedBatchCount < batchCount) {
             for (LogRecord record : committedBatches.get(storedBatchCount++).decodeRecords()) {
                 if (record instanceof DocumentRecord document) {
@@ -216,7 +240,10 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
 
     @Override
     public DocumentState readDocument(DocumentKey key, boolean withSource) {
-        DocumentState state = documents.getOrDefault(key, DocumentState.ABSENT);
+        if (store != null) {
+return store.readDocument(key, withSource);
+}
+DocumentState state = documents.getOrDefault(key, DocumentState.ABSENT);
         return withSource
                 ? state
                 : new DocumentState(state.kind(), state.seqNo(), state.version(), null, state.delta());
