@@ -168,3 +168,20 @@ that a deletion waits anyway.
 - **Not vacuous:** `DiskFaultIT` damages no index file, and `BlockChecksumsTest` writes its own segments. One run of the audit
   committed 49 segments that were flushed from memory and 40 from backfills, and `corrupt_file` draws `buffered.records` as a
   kind of its own. That run committed only one merged segment, so merges rest on `LuceneWriterTest` and on `bench`.
+
+document at each poll. The planted differences, the assertions and the timeouts are unchanged. Not yet second-read.
+
+## `final_state` and late writes of unknown outcome
+
+Bench read the listings with writes of unknown outcome once, after a `_refresh`, and demanded that state of every region.
+That assumed that such a write cannot take effect later, which the API does not promise (`write-path-speed.md`). It now
+repeats the read until no listing has changed for 2 s, or for the run's longest acknowledgement latency, within
+`--settle-timeout`. It is as strict for these reasons:
+
+- Every read, the first included, is checked against the same `Expectation` as before, and no violation is withdrawn.
+- Between reads a listing may only rise in version or be deleted, and a deleted one may not return. The former comparison
+  caught a reverted write too; `REVERTED_WRITES` in `BenchmarkTest` plants one.
+- The comparison of every region with the last read, and all listings without such writes, are unchanged.
+
+The only histories that now pass and failed before are those in which a write of unknown outcome took effect between two
+reads. `LATE_WRITES` is one. Not yet second-read.

@@ -1,8 +1,5 @@
 package dev.tidemark.home.leader;
 
-import dev.tidemark.home.store.DocumentStore;
-import dev.tidemark.home.store.StoreUpdate;
-import org.jspecify.annotations.Nullable;
 import static dev.tidemark.home.TestTopology.TOPOLOGY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +26,8 @@ import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.StoreUpdate;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
@@ -46,6 +45,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The real leader code over a simulated log and worker pool, and a simulated or real store, each with random delays. */
 final class SimulatedHome implements ReplicatedLog, DocumentReader {
@@ -199,13 +199,14 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         LogEntry entry = LogEntry.decodeEntry(payload);
         Batch batch = entry.batch();
         assertThat(batch.firstSeqNo()).isEqualTo(applied.seqNo() + 1);
-        applied = new AppliedState(new LogPosition(1, committedBatches.size()),
+        applied = new AppliedState(
+                new LogPosition(1, committedBatches.size()),
                 batch.lastSeqNo(),
                 Objects.requireNonNullElse(batch.tick(), applied.tick()),
                 batch.findCatalog().orElse(applied.catalog()));
         timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
         committedBatches.add(batch);
- committedUpdates.add(new StoreUpdate(applied, batch, entry.deltasBySeqNo()));
+        committedUpdates.add(new StoreUpdate(applied, batch, entry.deltasBySeqNo()));
         commitNanos.add(simulation.getNanoTime());
         int batchCount = committedBatches.size();
         runLater(maxStoreDelayMs, () -> storeBatches(batchCount));
@@ -241,9 +242,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     @Override
     public DocumentState readDocument(DocumentKey key, boolean withSource) {
         if (store != null) {
-return store.readDocument(key, withSource);
-}
-DocumentState state = documents.getOrDefault(key, DocumentState.ABSENT);
+            return store.readDocument(key, withSource);
+        }
+        DocumentState state = documents.getOrDefault(key, DocumentState.ABSENT);
         return withSource
                 ? state
                 : new DocumentState(state.kind(), state.seqNo(), state.version(), null, state.delta());

@@ -58,7 +58,8 @@ class StoreModelTest {
     private record Sent(int firstNumber, int count, CompletableFuture<WriteResponse> response) {}
 
     /** A tombstone has null {@code fields}. */
-    private record Document(long seqNo, long version, @Nullable Map<String, String> fields) {}
+    private record Document(
+            long seqNo, long version, @Nullable Map<String, String> fields) {}
 
     private final List<Write> writes = new ArrayList<>();
     private final List<Sent> requests = new ArrayList<>();
@@ -84,13 +85,16 @@ class StoreModelTest {
                 DocumentStore second = openStore("second")) {
             List<DocumentStore> stores = List.of(first, second);
             home.changeLeader(first);
-            long indexId = home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':true}}").catalog().seqNo();
+            long indexId = home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':true}}")
+                    .catalog()
+                    .seqNo();
             for (int step = 1; step <= STEP_COUNT; step++) {
                 sendRequest(home, random);
                 home.simulation.runFor(Duration.ofNanos(random.nextLong(4_000_000)));
                 if (step % 40 == 0) {
                     DocumentStore next = stores.get(step / 40 % 2);
-                    changeStoreState(next, random, directory.resolve("checkpoint" + step), stores.get(1 - step / 40 % 2));
+                    changeStoreState(
+                            next, random, directory.resolve("checkpoint" + step), stores.get(1 - step / 40 % 2));
                     home.maxStoreDelayMs = random.nextBoolean() ? 2 : 100;
                     home.changeLeader(next);
                 }
@@ -109,13 +113,15 @@ class StoreModelTest {
     }
 
     private DocumentStore openStore(String name) throws IOException {
-        return new DocumentStore(Files.createDirectory(directory.resolve(name)), TOPOLOGY, 32 << 20, () -> {}, reason -> {
-            throw new AssertionError(reason);
-        });
+        return new DocumentStore(
+                Files.createDirectory(directory.resolve(name)), TOPOLOGY, 32 << 20, () -> {}, reason -> {
+                    throw new AssertionError(reason);
+                });
     }
 
     /** Restarts or empties {@code follower}, or installs a current or earlier checkpoint in it. */
-    private void changeStoreState(DocumentStore follower, RandomGenerator random, Path checkpoint, DocumentStore leader) {
+    private void changeStoreState(
+            DocumentStore follower, RandomGenerator random, Path checkpoint, DocumentStore leader) {
         leader.createCheckpoint(checkpoint);
         checkpoints.addLast(checkpoint);
         switch (random.nextInt(6)) {
@@ -134,7 +140,8 @@ class StoreModelTest {
             Write write = createWrite(random);
             writes.add(write);
             String json = formatSource(write.fields());
-            String body = write.type() == Type.UPDATE ? "{'doc':" + json + "}" : write.type() == Type.DELETE ? "" : json;
+            String body =
+                    write.type() == Type.UPDATE ? "{'doc':" + json + "}" : write.type() == Type.DELETE ? "" : json;
             operations.add(new WriteOperation(write.type(), INDEX_NAME, write.id(), encodeJson(body), null));
         }
         requests.add(new Sent(firstNumber, operations.size(), home.send(new WriteRequest(operations))));
@@ -189,7 +196,8 @@ class StoreModelTest {
             Write write = writes.get(number);
             assertThat(write.id()).isEqualTo(put.id());
             assertThat(write.type() == Type.CREATE && previous.fields() != null).isFalse();
-            fields = new LinkedHashMap<>(write.type() == Type.UPDATE ? Objects.requireNonNull(previous.fields()) : Map.of());
+            fields = new LinkedHashMap<>(
+                    write.type() == Type.UPDATE ? Objects.requireNonNull(previous.fields()) : Map.of());
             fields.putAll(write.fields());
         }
         model.put(record.id(), new Document(record.seqNo(), previous.version() + 1, fields));
@@ -203,7 +211,9 @@ class StoreModelTest {
             Write write = writes.get(request.firstNumber() + index);
             Long putSeqNo = putSeqNosByNumber.get(request.firstNumber() + index);
             if (request.response().isCompletedExceptionally()) {
-                assertThat(putSeqNo == null || ((ApiException) request.response().exceptionNow()).getStatus() == 503).isTrue();
+                assertThat(putSeqNo == null
+                                || ((ApiException) request.response().exceptionNow()).getStatus() == 503)
+                        .isTrue();
                 continue;
             }
             WriteResult result = request.response().resultNow().results().get(index);
@@ -224,9 +234,10 @@ class StoreModelTest {
         for (String id : model.keySet()) {
             DocumentState state = store.readDocument(new DocumentKey(indexId, id), true);
             byte[] source = state.source();
-            checkRecord(source == null
-                    ? new DocumentRecord.Delete(state.seqNo(), indexId, id, state.version())
-                    : new DocumentRecord.Put(state.seqNo(), indexId, id, state.version(), source));
+            checkRecord(
+                    source == null
+                            ? new DocumentRecord.Delete(state.seqNo(), indexId, id, state.version())
+                            : new DocumentRecord.Put(state.seqNo(), indexId, id, state.version(), source));
             deltaCount += state.delta() == null ? 0 : 1;
         }
         assertThat(deltaCount).isGreaterThan(100);
@@ -236,13 +247,17 @@ class StoreModelTest {
         List<String> scannedIds = new ArrayList<>();
         for (long start = 0; start < HashRange.HASH_COUNT; ) {
             HashRange range = new HashRange(start, HashRange.HASH_COUNT);
-            RangeScan scan = store.scanRange(new BackfillRequest(indexId, range, sinceSeqNo, 0, 100_000), 0).orElseThrow();
+            RangeScan scan = store.scanRange(new BackfillRequest(indexId, range, sinceSeqNo, 0, 100_000), 0)
+                    .orElseThrow();
             scan.records().forEach(this::checkRecord);
             scan.records().forEach(record -> scannedIds.add(record.id()));
             start = scan.range().end();
         }
         assertThat(scannedIds.stream().sorted().toList())
-                .isEqualTo(model.keySet().stream().filter(id -> model.get(id).seqNo() > sinceSeqNo).sorted().toList());
+                .isEqualTo(model.keySet().stream()
+                        .filter(id -> model.get(id).seqNo() > sinceSeqNo)
+                        .sorted()
+                        .toList());
     }
 
     private void checkRecord(DocumentRecord record) {

@@ -98,14 +98,16 @@ public final class Benchmark {
                 .accept("warming up for " + options.warmUp.toSeconds() + " s, then measuring for "
                         + options.duration.toSeconds() + " s");
         TrafficRun.Outcome outcome;
-        PartitionState[] ownStates;
+        UnknownWrites unknownWrites;
         try (var _ = new ExitDeferral()) {
             outcome = runTraffic(recorder, writeLoad, queries, events);
-            ownStates = writeLoad == null
-                    ? new PartitionState[0]
-                    : new PartitionState[] {resolveFinalState(writeLoad.getHistory())};
+            unknownWrites = writeLoad == null ? null : resolveFinalState(writeLoad.getHistory());
         }
-        compareFinalState(ownStates);
+        compareFinalState(
+                unknownWrites == null ? new PartitionState[0] : new PartitionState[] {unknownWrites.getState()});
+        if (unknownWrites != null && !unknownWrites.isEmpty() && checks.getViolationCount() > 0) {
+            logLateWrites(unknownWrites);
+        }
 
         Measurements allMeasurements = new Measurements();
         Checks allChecks = new Checks();
@@ -234,16 +236,28 @@ public final class Benchmark {
         });
     }
 
-    private PartitionState resolveFinalState(WriteHistory history) throws IOException {
-        PartitionState state = history.createFinalState();
+    private UnknownWrites resolveFinalState(WriteHistory history) throws IOException {
+        UnknownWrites unknownWrites = new UnknownWrites(history);
         StateComparison home = context.createComparison(context.targets().home(), checks);
         try {
-            home.refreshRegion();
-            home.resolveUnknownWrites(history, state);
+            home.resolveUnknownWrites(unknownWrites, context.log());
         } catch (IOException e) {
             checks.reportViolation(Check.FINAL_STATE, "cannot resolve writes of unknown outcome: " + e.getMessage());
         }
-        saveState(state);
-        return state;
+        saveState(unknownWrites.getState());
+        return unknownWrites;
+    }
+
+    /** Tells a write that took effect during the comparison from a wrong state. The violations stand in both cases. */
+    private void logLateWrites(UnknownWrites unknownWrites) {
+        try {
+            int changedCount = context.createComparison(context.targets().home(), new Checks())
+                    .readUnknownWrites(unknownWrites);
+            context.log()
+                    .accept("writes of unknown outcome changed %,d listings during the comparison"
+                            .formatted(changedCount));
+        } catch (IOException e) {
+            context.log().accept("cannot read the listings with writes of unknown outcome again: " + e.getMessage());
+        }
     }
 }

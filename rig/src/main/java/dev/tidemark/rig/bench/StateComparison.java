@@ -10,10 +10,14 @@ import dev.tidemark.rig.workload.ListingIndex;
 import dev.tidemark.rig.workload.ParallelTasks;
 import dev.tidemark.rig.workload.Partition;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -40,19 +44,59 @@ record StateComparison(
                 .requireJson();
     }
 
-    /** Learns from this region what became of writes of unknown outcome. Every other region must then agree. */
-    void resolveUnknownWrites(WriteHistory history, PartitionState state) throws IOException {
-        int[] slots = history.getSlotsWithUnknownWrites().stream()
-                .mapToInt(Integer::intValue)
-                .toArray();
+    /**
+     * Learns from this region what became of writes of unknown outcome. Every other region must then agree.
+     *
+     * <p>Such a write may still be queued, and a refresh does not wait for it. So the listings are read repeatedly, until
+     * none has changed for as long as the slowest acknowledgement took.
+     */
+    void resolveUnknownWrites(UnknownWrites unknownWrites, Consumer<String> log) throws IOException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        readUnknownWrites(unknownWrites);
+        if (unknownWrites.isEmpty()) {
+            return;
+        }
+        int changedCount;
+        do {
+            try {
+                TimeUnit.NANOSECONDS.sleep(Math.min(unknownWrites.getQuietNanos(), deadlineNanos - System.nanoTime()));
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("interrupted while waiting for writes of unknown outcome");
+            }
+            changedCount = readUnknownWrites(unknownWrites);
+            log.accept("%,d listings have writes of unknown outcome; %,d changed since the previous read"
+                    .formatted(unknownWrites.listSlots().length, changedCount));
+        } while (changedCount > 0 && System.nanoTime() - deadlineNanos < 0);
+    }
+
+    /** Checks and records the listings with writes of unknown outcome, and returns how many have changed. */
+    int readUnknownWrites(UnknownWrites unknownWrites) throws IOException {
+        refreshRegion();
+        int[] slots = unknownWrites.listSlots();
+        AtomicInteger changedCount = new AtomicInteger();
         ParallelTasks.runAll(Math.ceilDiv(slots.length, PAGE_SIZE), CONCURRENT_PAGES, page -> {
-            for (Hit hit : fetchListings(
-                    state.partition(), streamPage(page, slots.length).map(position -> slots[position]))) {
-                int slot = state.partition().toSlot(hit.id());
-                checkListing(history.getExpectation(slot, Long.MAX_VALUE), hit)
-                        .ifPresent(found -> state.setListing(slot, found));
+            Partition partition = unknownWrites.getState().partition();
+            for (Hit hit :
+                    fetchListings(partition, streamPage(page, slots.length).map(position -> slots[position]))) {
+                int slot = partition.toSlot(hit.id());
+                ListingState found =
+                        checkListing(unknownWrites.getExpectation(slot), hit).orElse(null);
+                ListingState previous = unknownWrites.getState().getListing(slot);
+                if (found == null) {
+                    continue;
+                }
+                if (!unknownWrites.tryAdvanceListing(slot, found)) {
+                    checks.reportViolation(
+                            Check.FINAL_STATE,
+                            region + ": listing " + hit.id() + " changed from " + previous + " to " + found
+                                    + ", which no later write explains");
+                } else if (!found.equals(previous)) {
+                    changedCount.incrementAndGet();
+                }
             }
         });
+        return changedCount.get();
     }
 
     /** Compares the source and version of the listings, deleted ones included, on evenly spaced pages. */

@@ -218,6 +218,10 @@ final class WriteHistory {
         return writeCount.get();
     }
 
+    long getMaxLatencyNanos() {
+        return maxLatencyNanos.get();
+    }
+
     long getMaxSeqNo() {
         return maxSeqNo.get();
     }

@@ -81,9 +81,10 @@ class BenchmarkTest {
         }
     }
 
-    @Test
-    void allowsForWritesOfUnknownOutcome() throws Exception {
-        try (FakeCluster cluster = new FakeCluster(Defect.UNKNOWN_OUTCOMES)) {
+    @ParameterizedTest
+    @CsvSource({"UNKNOWN_OUTCOMES", "LATE_WRITES"})
+    void allowsForWritesOfUnknownOutcome(Defect defect) throws Exception {
+        try (FakeCluster cluster = new FakeCluster(defect)) {
             JsonNode report = runBench(cluster, "--allow-failures");
             assertThat(listFailedChecks(report)).isEmpty();
             assertThat(report.path("failures").path("write/503").asLong()).isPositive();
@@ -125,6 +126,7 @@ class BenchmarkTest {
         "FROZEN_WATERMARK, max_lag",
         "LOST_PRICE_CHANGES, hit_state sampled_write final_state",
         "LOST_DELETES, sampled_write final_state",
+        "REVERTED_WRITES, final_state",
         "WRONG_VERSION, sampled_write final_state",
         "IGNORED_FILTER, hit_query",
         "REVERSED_SORT, hit_query",

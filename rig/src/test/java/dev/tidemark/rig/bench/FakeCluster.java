@@ -26,6 +26,10 @@ final class FakeCluster implements AutoCloseable {
         NONE,
         /** Some writes get 503, and half of those take effect. */
         UNKNOWN_OUTCOMES,
+        /** Some price changes get 503, and take effect after the first {@code _mget}. */
+        LATE_WRITES,
+        /** Some price changes get 503 and take effect, but are undone after the first {@code _mget}. */
+        REVERTED_WRITES,
         /** Throttles the load, sends no replication headers, and lets a write create a deleted document again. */
         PLAIN_OPENSEARCH,
         DECREASING_WATERMARK,
@@ -49,6 +53,7 @@ final class FakeCluster implements AutoCloseable {
 
     private final HttpServer server;
     private final Map<String, Document> documents = new TreeMap<>();
+    private final List<Runnable> deferredChanges = new ArrayList<>();
     private boolean indexExists;
     private boolean updated;
     private long seqNo;
@@ -97,6 +102,10 @@ final class FakeCluster implements AutoCloseable {
         if (defect != Defect.PLAIN_OPENSEARCH) {
             addReplicationHeaders(exchange);
         }
+        if (exchange.getRequestURI().getPath().endsWith("/_mget")) {
+            deferredChanges.forEach(Runnable::run);
+            deferredChanges.clear();
+        }
         byte[] bytes = Json.MAPPER.writeValueAsBytes(response);
         exchange.sendResponseHeaders(response.path("status").asInt(200), bytes.length);
         exchange.getResponseBody().write(bytes);
@@ -133,6 +142,22 @@ final class FakeCluster implements AutoCloseable {
     }
 
     private ObjectNode executeWrite(String action, String id, String body) {
+        boolean affected = action.equals("update") && writeCount % 10 == 0;
+        if (affected && defect == Defect.LATE_WRITES) {
+            writeCount++;
+            deferredChanges.add(() -> applyWrite(action, id, body));
+        } else if (affected && defect == Defect.REVERTED_WRITES && documents.containsKey(id)) {
+            Document previous = documents.get(id);
+            applyWrite(action, id, body);
+            Document written = documents.get(id);
+            deferredChanges.add(() -> documents.replace(id, written, previous));
+        } else {
+            return applyWrite(action, id, body);
+        }
+        return Json.MAPPER.createObjectNode().put("status", 503);
+    }
+
+    private ObjectNode applyWrite(String action, String id, String body) {
         ObjectNode result = Json.MAPPER.createObjectNode();
         Document previous = documents.get(id);
         boolean live = previous != null && previous.source() != null;
