@@ -12,7 +12,6 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteOperation.Type;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.api.WriteResult;
@@ -53,7 +52,7 @@ class StoreModelTest {
     private static final Pattern WRITE_NUMBER = Pattern.compile("#(\\d+)#");
 
     /** Every value of {@code fields} contains the write's position in {@link #writes}. */
-    private record Write(Type type, String id, Map<String, String> fields) {}
+    private record Write(WriteOperation.Type type, String id, Map<String, String> fields) {}
 
     private record Sent(int firstNumber, int count, CompletableFuture<WriteResponse> response) {}
 
@@ -141,7 +140,7 @@ class StoreModelTest {
             writes.add(write);
             String json = formatSource(write.fields());
             String body =
-                    write.type() == Type.UPDATE ? "{'doc':" + json + "}" : write.type() == Type.DELETE ? "" : json;
+                    write.type() == WriteOperation.Type.UPDATE ? "{'doc':" + json + "}" : write.type() == WriteOperation.Type.DELETE ? "" : json;
             operations.add(new WriteOperation(write.type(), INDEX_NAME, write.id(), encodeJson(body), null));
         }
         requests.add(new Sent(firstNumber, operations.size(), home.send(new WriteRequest(operations))));
@@ -152,13 +151,13 @@ class StoreModelTest {
         int choice = random.nextInt(100);
         int idCount = random.nextBoolean() ? 10 : 1 + createdIdCount;
         String id = "id" + (choice < 20 ? createdIdCount++ : random.nextInt(idCount));
-        Type type = choice < 30 ? Type.CREATE : choice < 36 ? Type.INDEX : choice < 40 ? Type.DELETE : Type.UPDATE;
+        WriteOperation.Type type = choice < 30 ? WriteOperation.Type.CREATE : choice < 36 ? WriteOperation.Type.INDEX : choice < 40 ? WriteOperation.Type.DELETE : WriteOperation.Type.UPDATE;
         Map<String, String> fields = new LinkedHashMap<>();
-        if (type == Type.UPDATE) {
+        if (type == WriteOperation.Type.UPDATE) {
             // Usually the same field of a document, so that deltas follow each other. Field FIELD_COUNT is a new one.
             int field = Math.floorMod(random.nextInt(5) == 0 ? random.nextInt() : id.hashCode(), FIELD_COUNT + 1);
             fields.put("f" + field, createValue(random, random.nextInt(random.nextInt(10) == 0 ? 40 : 8)));
-        } else if (type != Type.DELETE) {
+        } else if (type != WriteOperation.Type.DELETE) {
             int largeField = random.nextInt(FIELD_COUNT);
             // A document over 16 KiB makes the sequencer withdraw the later items of its request.
             int wordCount = random.nextInt(200) == 0 ? 8_000 : random.nextInt(1_200);
@@ -195,9 +194,9 @@ class StoreModelTest {
             putSeqNosByNumber.put(number, put.seqNo());
             Write write = writes.get(number);
             assertThat(write.id()).isEqualTo(put.id());
-            assertThat(write.type() == Type.CREATE && previous.fields() != null).isFalse();
+            assertThat(write.type() == WriteOperation.Type.CREATE && previous.fields() != null).isFalse();
             fields = new LinkedHashMap<>(
-                    write.type() == Type.UPDATE ? Objects.requireNonNull(previous.fields()) : Map.of());
+                    write.type() == WriteOperation.Type.UPDATE ? Objects.requireNonNull(previous.fields()) : Map.of());
             fields.putAll(write.fields());
         }
         model.put(record.id(), new Document(record.seqNo(), previous.version() + 1, fields));
@@ -225,7 +224,7 @@ class StoreModelTest {
             DocumentRecord record = Objects.requireNonNull(recordsBySeqNo.get(result.seqNo()));
             assertThat(record.id()).isEqualTo(write.id());
             assertThat(record.version()).isEqualTo(result.version());
-            assertThat(putSeqNo).isEqualTo(write.type() == Type.DELETE ? null : result.seqNo());
+            assertThat(putSeqNo).isEqualTo(write.type() == WriteOperation.Type.DELETE ? null : result.seqNo());
         }
     }
 
