@@ -120,10 +120,33 @@ garbage for about 20 ms every 4 s. The rest is preparation, compression and abou
 a seventh of its running time to other tenants. 100,000 writes/s on the whole leader has not been measured here; the parts
 add up to about 50 µs at 20 million listings.
 
-## One unexplained result
+## A final-state mismatch under overload
 
-One overloaded local run on `c22afa3` (two regions on six cores, acknowledgements of up to 21 s, writes
-of unknown outcome on 11,197 listings) reported 140 `final_state` violations, and its messages were not kept. Ten more
-overloaded runs of the new write path, one with two leader kills, had none. The count fits two bulks that executed after
-the bench had resolved its unknown writes: the client and the gateway both give up after 30 s, and the client starts
-counting first. That is a guess, not a finding.
+One overloaded local run on `c22afa3` (two regions on six cores, acknowledgements of up to 21 s, writes of unknown outcome
+on 11,197 listings) reported 140 `final_state` violations. Its messages and data were not kept.
+
+**Proven: bench reported this symptom for a correct cluster.** It read the listings with writes of unknown outcome once,
+after a `_refresh`, and demanded that state from then on. But a refresh covers only what the leader has appended, and
+nothing cancels a write that is still in a socket, a gateway or the sequencer's queue. All runs below offered 20,000
+writes/s to two regions on six shared cores.
+
+| bench | `http.write_timeout` | `final_state` violations |
+| --- | --- | --- |
+| One read (`51b5948`) | 1 s | 0 and 1,440. The one listing among the kept messages was at version 2,943, above the 2,577 that bench had read. |
+| One read | 30 s | 0 |
+| Repeated reads | 1 s | 0. After the first read, 980 of 68,456 listings changed, each to a state that its unknown writes explain. |
+
+Bench now reads until nothing changes (`test-changes.md`). The first guess, that both sides time out after 30 s, named
+only one way to such a write. The client's 30 s include its wait for a connection, so it can abandon a request that it has
+just sent, and a gateway answers 503 once the leader has been unresponsive for about a second. The manual did not say that
+such a write has no time limit; now it does. A deadline in the request would shorten the usual case, but would bound
+nothing: an entry that was appended in time can commit at any later time.
+
+**No product bug was found.** The search was a reading of the sequencer, the store, the batch codec, the gateway's
+forwarding and `BufferedIndex`, and `StoreModelTest`. That test compares the log, the responses and two RocksDB stores with
+a map, byte for byte, through hot keys, successive deltas, re-creates, a lagging store, leader changes, restarts and
+checkpoints. It passed four seeds.
+
+**Not proven: that the original 140 had this cause.** That run cannot be examined, and the symptom was reproduced only
+with a shortened timeout. Two attempts at the default, with a paused gateway, left no write unanswered and show nothing. The
+model test has one thread, so races between workers and the store's writer rest on `DocumentStoreTest` and on these runs.

@@ -139,8 +139,9 @@ class StoreModelTest {
             Write write = createWrite(random);
             writes.add(write);
             String json = formatSource(write.fields());
-            String body =
-                    write.type() == WriteOperation.Type.UPDATE ? "{'doc':" + json + "}" : write.type() == WriteOperation.Type.DELETE ? "" : json;
+            String body = write.type() == WriteOperation.Type.UPDATE
+                    ? "{'doc':" + json + "}"
+                    : write.type() == WriteOperation.Type.DELETE ? "" : json;
             operations.add(new WriteOperation(write.type(), INDEX_NAME, write.id(), encodeJson(body), null));
         }
         requests.add(new Sent(firstNumber, operations.size(), home.send(new WriteRequest(operations))));
@@ -151,7 +152,11 @@ class StoreModelTest {
         int choice = random.nextInt(100);
         int idCount = random.nextBoolean() ? 10 : 1 + createdIdCount;
         String id = "id" + (choice < 20 ? createdIdCount++ : random.nextInt(idCount));
-        WriteOperation.Type type = choice < 30 ? WriteOperation.Type.CREATE : choice < 36 ? WriteOperation.Type.INDEX : choice < 40 ? WriteOperation.Type.DELETE : WriteOperation.Type.UPDATE;
+        WriteOperation.Type type = choice < 30
+                ? WriteOperation.Type.CREATE
+                : choice < 36
+                        ? WriteOperation.Type.INDEX
+                        : choice < 40 ? WriteOperation.Type.DELETE : WriteOperation.Type.UPDATE;
         Map<String, String> fields = new LinkedHashMap<>();
         if (type == WriteOperation.Type.UPDATE) {
             // Usually the same field of a document, so that deltas follow each other. Field FIELD_COUNT is a new one.
@@ -194,7 +199,8 @@ class StoreModelTest {
             putSeqNosByNumber.put(number, put.seqNo());
             Write write = writes.get(number);
             assertThat(write.id()).isEqualTo(put.id());
-            assertThat(write.type() == WriteOperation.Type.CREATE && previous.fields() != null).isFalse();
+            assertThat(write.type() == WriteOperation.Type.CREATE && previous.fields() != null)
+                    .isFalse();
             fields = new LinkedHashMap<>(
                     write.type() == WriteOperation.Type.UPDATE ? Objects.requireNonNull(previous.fields()) : Map.of());
             fields.putAll(write.fields());
