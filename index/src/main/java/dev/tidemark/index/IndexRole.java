@@ -95,6 +95,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         }));
         verifyService = new ReplicaVerifyService(context, replicas, executors.disk());
         searchService = ShardSearchService.start(context, this);
+        storage.setSegmentWarmer(searchService::warmSegments);
         executors.disk().execute(() -> {
             try {
                 WarmUp.warmUpNode(directory.resolve("warm-up"), searchService);

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.FilterLeafReader;
@@ -47,6 +48,7 @@ final class BufferedIndex {
     private final IndexWriter writer;
     private final Schema schema;
     private final IOSupplier<DirectoryReader> readerOpener;
+    private final Consumer<List<LeafReader>> segmentWarmer;
     private final BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed;
 
     /** The segments of {@code base}, and the buffer that is being flushed, in the order of lookups. */
@@ -64,11 +66,13 @@ final class BufferedIndex {
             IndexWriter writer,
             Schema schema,
             IOSupplier<DirectoryReader> readerOpener,
+            Consumer<List<LeafReader>> segmentWarmer,
             BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed)
             throws IOException {
         this.writer = writer;
         this.schema = schema;
         this.readerOpener = readerOpener;
+        this.segmentWarmer = segmentWarmer;
         this.onUnindexed = onUnindexed;
         buffer = new BufferSegment(schema);
         base = readerOpener.get();
@@ -182,7 +186,12 @@ final class BufferedIndex {
             MemoryReader reader = (MemoryReader) FilterLeafReader.unwrap(documents);
             writer.addIndexes(reader.sortForFlush(documents.getLiveDocs(), schema.getIndexSort()));
         }
-        return readerOpener.get();
+        DirectoryReader reader = readerOpener.get();
+        // Warming a segment that is larger than the flushed one could stall the live records.
+        segmentWarmer.accept(LuceneSnapshot.listLeaves(reader).stream()
+                .filter(segment -> segment.maxDoc() <= documents.numDocs())
+                .toList());
+        return reader;
     }
 
     private void awaitFlush() throws IOException {

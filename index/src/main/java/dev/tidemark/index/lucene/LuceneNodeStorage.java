@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
@@ -31,6 +32,8 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final long bufferBudgetBytes = Runtime.getRuntime().maxMemory() / 8;
 
     private final AtomicInteger verificationEpoch = new AtomicInteger();
+
+    private volatile SegmentWarmer segmentWarmer = (_, _) -> {};
 
     /** Guarded by this. */
     private final List<LuceneWriter> writers = new ArrayList<>();
@@ -80,6 +83,15 @@ public final class LuceneNodeStorage implements NodeStorage {
     /** Makes every block of every open file be verified again before it is next read. */
     public void expireVerifiedBlocks() {
         verificationEpoch.incrementAndGet();
+    }
+
+    /** Sets the warmer of each segment that is flushed, merged, or opened from a commit. */
+    public void setSegmentWarmer(SegmentWarmer segmentWarmer) {
+        this.segmentWarmer = segmentWarmer;
+    }
+
+    void warmSegments(ShardId shard, List<LeafReader> segments) {
+        segmentWarmer.warmSegments(shard, segments);
     }
 
     IndexMetrics getMetrics() {

@@ -113,6 +113,7 @@ final class LuceneShardStorage implements ShardStorage {
         writers.add(writer);
         node.registerWriter(writer);
         if (base != null) {
+            writer.warmInitialSegments();
             try (Directory directory = openCommitDirectory(base.id())) {
                 BufferedRecordFile.readRecords(directory, shard.indexId(), writer::applyLiveRecord);
             }
@@ -129,11 +130,17 @@ final class LuceneShardStorage implements ShardStorage {
             BufferedRecordFile.readRecords(directory, shard.indexId(), put -> buffer.addDocument(put, (_, _) -> {}));
             DirectoryReader reader = DirectoryReader.open(directory);
             List<LeafReader> leaves = new ArrayList<>(LuceneSnapshot.listLeaves(reader));
+            node.warmSegments(shard, leaves);
             if (buffer.getLiveCount() > 0) {
                 leaves.add(buffer.getReader());
             }
             return new LuceneSnapshot(shard.indexId(), reader, leaves, null);
         }
+    }
+
+    @Override
+    public void warmSnapshot(Snapshot snapshot) {
+        node.warmSegments(shard, ((LuceneSnapshot) snapshot).getLeaves());
     }
 
     @Override

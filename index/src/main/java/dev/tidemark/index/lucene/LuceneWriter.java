@@ -81,7 +81,7 @@ final class LuceneWriter implements ShardWriter {
         this.unindexedDocumentError = unindexedDocumentError;
         metrics = node.getMetrics();
         directory = new ScratchDirectory(node.openDirectory(path));
-        config = WriterConfigs.createConfig(schema, failure -> {
+        config = WriterConfigs.createConfig(schema, segment -> warmSegments(List.of(segment)), failure -> {
             if (!destroyed.get()) {
                 onFailure.accept(failure);
             }
@@ -94,7 +94,11 @@ final class LuceneWriter implements ShardWriter {
         BufferedIndex index = buffered;
         if (index == null) {
             index = new BufferedIndex(
-                    writer, schema, () -> trackReader(DirectoryReader.open(writer)), this::reportUnindexed);
+                    writer,
+                    schema,
+                    () -> trackReader(DirectoryReader.open(writer)),
+                    this::warmSegments,
+                    this::reportUnindexed);
             buffered = index;
         }
         // One buffer fills while the previous one is flushed. The snapshots of each older reader keep a further buffer
@@ -156,6 +160,13 @@ final class LuceneWriter implements ShardWriter {
         }
     }
 
+    /** Warms the segments of the commit that this writer starts from. The writer's reader pool keeps them open. */
+    void warmInitialSegments() throws IOException {
+        try (DirectoryReader reader = DirectoryReader.open(writer)) {
+            warmSegments(LuceneSnapshot.listLeaves(reader));
+        }
+    }
+
     Path getPath() {
         return path;
     }
@@ -190,6 +201,10 @@ final class LuceneWriter implements ShardWriter {
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot discard the scratch directory {}: {}", path, e.toString());
         }
+    }
+
+    private void warmSegments(List<LeafReader> segments) {
+        node.warmSegments(shard, segments);
     }
 
     private void writeDocument(DocumentRecord.Put put, List<IndexableField> document, boolean absent)

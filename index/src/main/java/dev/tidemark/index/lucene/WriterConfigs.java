@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.IndexCommit;
 import org.apache.lucene.index.IndexDeletionPolicy;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.MergeTrigger;
@@ -26,7 +27,8 @@ final class WriterConfigs {
 
     private WriterConfigs() {}
 
-    static IndexWriterConfig createConfig(Schema schema, Consumer<Throwable> onMergeFailure) {
+    static IndexWriterConfig createConfig(
+            Schema schema, IndexWriter.IndexReaderWarmer mergeWarmer, Consumer<Throwable> onMergeFailure) {
         TieredMergePolicy mergePolicy = new TieredMergePolicy().setFloorSegmentMB(FLOOR_SEGMENT_MEGABYTES);
         mergePolicy.setNoCFSRatio(0);
         return new IndexWriterConfig(schema.getAnalyzer())
@@ -35,7 +37,7 @@ final class WriterConfigs {
                 .setMergePolicy(mergePolicy)
                 .setMergeScheduler(new BackgroundMergeScheduler(onMergeFailure))
                 // With a warmer, the merge thread opens the new segment, and the next refresh need not read its files.
-                .setMergedSegmentWarmer(_ -> {})
+                .setMergedSegmentWarmer(mergeWarmer)
                 .setMaxFullFlushMergeWaitMillis(0)
                 .setUseCompoundFile(false)
                 .setCommitOnClose(false)

@@ -171,7 +171,7 @@ final class CommitKeeper {
         });
     }
 
-    /** Takes over and commits the first exact snapshot after a backfill. Verifying it also warms the page cache. */
+    /** Takes over, commits and warms the first exact snapshot after a backfill. Verifying it fills the page cache. */
     void commitBackfillResult(HeldTick held, Runnable onCommitted) {
         writeCommit(held, null, true, commit -> {
             addRestoredCommit(commit);
@@ -216,6 +216,7 @@ final class CommitKeeper {
                         Commit commit = storage.writeCommit(held.snapshot(), held.state(), replaceable);
                         if (verified) {
                             storage.verifyCommit(commit.id());
+                            storage.warmSnapshot(held.snapshot());
                         }
                         return commit;
                     }

@@ -34,7 +34,8 @@ record Segment(ShardView view, LeafReaderContext leaf, CachedSegment data) {
             ShardId shard = view.getShard();
             Consumer<Throwable> onShardFailure = failure -> onFailure.accept(shard, failure);
             for (LeafReaderContext leaf : view.getSearcher().getLeafContexts()) {
-                segments.add(new Segment(view, leaf, cache.openSegment(leaf.reader(), onShardFailure)));
+                segments.add(
+                        new Segment(view, leaf, cache.openSegment(shard.indexId(), leaf.reader(), onShardFailure)));
             }
         }
         return segments;

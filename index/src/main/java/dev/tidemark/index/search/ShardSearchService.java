@@ -15,6 +15,7 @@ import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.IndexSearcher;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,6 +99,15 @@ public final class ShardSearchService implements AutoCloseable {
         Json.BINARY_MAPPER.readValue(Json.BINARY_MAPPER.writeValueAsBytes(request), ShardSearchRequest.class);
         try (FetchBudget budget = new FetchBudget(defaults, largeFetchPermits)) {
             Json.BINARY_MAPPER.writeValueAsBytes(executeSearch(request, List.of(view), defaults, deadline, budget));
+        }
+    }
+
+    /** See {@link SegmentCache#warmSegments}. */
+    public void warmSegments(ShardId shard, List<LeafReader> segments) {
+        try {
+            cache.warmSegments(shard.indexId(), segments);
+        } catch (IOException | RuntimeException | InternalError e) {
+            handleBuildFailure(shard, e);
         }
     }
 

@@ -20,6 +20,9 @@ public interface ShardStorage extends AutoCloseable {
 
     Snapshot openSnapshot(Commit commit) throws IOException;
 
+    /** Prepares the snapshot that ends a backfill for searches, in a bounded time. It changes no result. */
+    default void warmSnapshot(Snapshot snapshot) {}
+
     /**
      * Makes a snapshot of one of this storage's writers durable, without blocking that writer.
      *

@@ -25,10 +25,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.CheckIndex;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
@@ -55,12 +59,13 @@ class LuceneWriterTest {
     @TempDir
     private Path path;
 
+    private LuceneNodeStorage node;
     private ShardStorage storage;
 
     @BeforeEach
     void openStorage() throws IOException {
-        storage = new LuceneNodeStorage(path, IndexMetrics.registerMeters(new SimpleMeterRegistry()))
-                .openShard(SHARD, RandomDocuments.LAYOUT, failures::add);
+        node = new LuceneNodeStorage(path, IndexMetrics.registerMeters(new SimpleMeterRegistry()));
+        storage = node.openShard(SHARD, RandomDocuments.LAYOUT, failures::add);
         storage.loadCommits();
     }
 
@@ -123,6 +128,28 @@ class LuceneWriterTest {
     }
 
     @Test
+    void segmentsAreWarmedBeforeAnySnapshotHasThem() throws IOException {
+        Set<IndexReader.CacheKey> warmedKeys = ConcurrentHashMap.newKeySet();
+        node.setSegmentWarmer((_, segments) -> warmedKeys.addAll(listCoreKeys(segments)));
+        Commit commit = null;
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            try (LuceneWriter writer = (LuceneWriter) storage.openWriter(commit)) {
+                writer.setBufferBytes(BUFFER_BYTES);
+                for (int tick = 0; tick < 100; tick++) {
+                    applyRandomRecords(writer, true);
+                    try (LuceneSnapshot snapshot = (LuceneSnapshot) writer.openSnapshot()) {
+                        assertThat(listCoreKeys(snapshot.getLeaves())).allMatch(warmedKeys::contains);
+                        commit = tick == 99 ? writeCommit(snapshot) : commit;
+                    }
+                }
+            }
+            try (LuceneSnapshot snapshot = (LuceneSnapshot) storage.openSnapshot(Objects.requireNonNull(commit))) {
+                assertThat(listCoreKeys(snapshot.getLeaves())).isNotEmpty().allMatch(warmedKeys::contains);
+            }
+        }
+    }
+
+    @Test
     void commitWithDamagedBufferedRecordsIsDiscarded() throws IOException {
         try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
             applyRandomRecords(writer, true);
@@ -147,6 +174,14 @@ class LuceneWriterTest {
             assertThat(writer.getUnindexedDocumentError()).contains("document [a]");
             assertAndClose(new ExpectedSnapshot(writer.openSnapshot(), Map.of("a", 2L)));
         }
+    }
+
+    private static List<IndexReader.CacheKey> listCoreKeys(List<LeafReader> segments) {
+        return segments.stream()
+                .map(LeafReader::getCoreCacheHelper)
+                .filter(Objects::nonNull)
+                .map(IndexReader.CacheHelper::getKey)
+                .toList();
     }
 
     private static int countLargestBuffer(List<LuceneSnapshot> snapshots) {

@@ -28,6 +28,8 @@ import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.ByteBuffersDirectory;
@@ -137,6 +139,86 @@ class SegmentCacheTest {
         IOUtils.close(writers);
         assertThat(large.getUsedBytes()).isZero();
         assertThat(small.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void warmsAnotherGenerationWithTheFrequentlySearchedFieldsOnly() throws IOException {
+        applyWrites(3000);
+        List<ShardView> views = openViews();
+        SegmentCache cache = createCache(1 << 30);
+        repeatSearch(views.getFirst(), cache);
+        executeSearch("{'query': {'term': {'brand': 'b1'}}}", views.subList(0, 1), cache);
+
+        long servingBytes = cache.getUsedBytes();
+        cache.warmSegments(2, listLeaves(views.get(1)));
+        assertThat(cache.getUsedBytes()).as("after warming another index").isEqualTo(servingBytes);
+        cache.warmSegments(1, listLeaves(reopenMergedShard(views)));
+        long warmedBytes = cache.getUsedBytes();
+        assertThat(warmedBytes).isGreaterThan(servingBytes);
+
+        repeatSearch(views.getLast(), cache);
+        assertThat(cache.getUsedBytes()).as("after the same searches").isEqualTo(warmedBytes);
+        executeSearch("{'query': {'term': {'brand': 'b1'}}}", List.of(views.getLast()), cache);
+        assertThat(cache.getUsedBytes()).as("after a rare search").isGreaterThan(warmedBytes);
+
+        nanoTime += Duration.ofMinutes(1).toNanos();
+        cache.warmSegments(1, List.of());
+        nanoTime += Duration.ofMinutes(1).toNanos();
+        cache.warmSegments(1, List.of());
+        long idleBytes = cache.getUsedBytes();
+        cache.warmSegments(1, listLeaves(reopenMergedShard(views)));
+        assertThat(cache.getUsedBytes())
+                .as("after two minutes without searches")
+                .isEqualTo(idleBytes);
+        views.forEach(ShardView::close);
+    }
+
+    @Test
+    void warmedCopiesYieldTheirMemoryToSearches() throws IOException {
+        applyWrites(3000);
+        List<ShardView> views = new ArrayList<>();
+        for (int i = 0; i < 8; i++) {
+            reopenMergedShard(views);
+        }
+        SegmentCache unlimited = createCache(1 << 30);
+        repeatSearch(views.getFirst(), unlimited);
+        long maxBytes = 5 * unlimited.getUsedBytes();
+        SegmentCache cache = createCache(maxBytes);
+        repeatSearch(views.getFirst(), cache);
+        List<ShardView> unsearched = views.subList(1, 7);
+        for (ShardView view : unsearched) {
+            cache.warmSegments(1, listLeaves(view));
+        }
+        assertThat(cache.getUsedBytes()).isBetween(maxBytes / 2, maxBytes);
+
+        for (ShardView view : List.of(views.getLast(), views.getFirst())) {
+            assertThat(cache.openSegment(1, listLeaves(view).getFirst(), _ -> {})
+                            .findPostings("title"))
+                    .isNotNull();
+        }
+        views.forEach(ShardView::close);
+        IOUtils.close(writers);
+        assertThat(cache.getUsedBytes()).isZero();
+    }
+
+    /** Merges the second shard into a new segment, and appends its view to {@code views}. */
+    private ShardView reopenMergedShard(List<ShardView> views) throws IOException {
+        applyWrites(20);
+        writers.get(1).forceMerge(1);
+        views.add(new View(new ShardId(1, 2, 0), LAYOUT, new IndexSearcher(DirectoryReader.open(writers.get(1)))));
+        return views.getLast();
+    }
+
+    private void repeatSearch(ShardView view, SegmentCache cache) {
+        for (int i = 0; i < 1000; i++) {
+            executeSearch("{'query': {'term': {'title': 'w0'}}, 'sort': ['price'], 'size': 1}", List.of(view), cache);
+        }
+    }
+
+    private static List<LeafReader> listLeaves(ShardView view) {
+        return view.getSearcher().getLeafContexts().stream()
+                .map(LeafReaderContext::reader)
+                .toList();
     }
 
     private SegmentCache createCache(long maxBytes) {
