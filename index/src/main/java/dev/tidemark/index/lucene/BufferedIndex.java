@@ -30,7 +30,7 @@ import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies live records in front of an {@link IndexWriter}, so that a tick costs no flush. New documents go to a buffer in
+ * Applies records in front of an {@link IndexWriter}, so that a tick costs no flush. New documents go to a buffer in
  * memory, and deletions to bit sets. Every few seconds a background thread passes both to the writer, which nothing else
  * modifies meanwhile. An id has at most one live document in all segments. Not thread-safe.
  */
@@ -80,12 +80,12 @@ final class BufferedIndex {
     }
 
     /** Waits for the previous flush if the buffer exceeds {@code maxBufferBytes} before that has ended. */
-    void applyRecord(DocumentRecord record, long maxBufferBytes) throws IOException {
+    void applyRecord(DocumentRecord record, boolean absent, long maxBufferBytes) throws IOException {
         Term id = StoredDocuments.createIdTerm(record.id());
         int docId = buffer.findLiveDocId(id.bytes(), IdFilter.hashId(id.bytes()));
         if (docId >= 0) {
             buffer.markDeleted(docId);
-        } else {
+        } else if (!absent) {
             deleteDocument(id, segments);
         }
         if (record instanceof DocumentRecord.Put put) {
@@ -207,6 +207,11 @@ final class BufferedIndex {
         flush = null;
         try {
             repeatDeletions(adoptSegments());
+        } catch (IOException | RuntimeException | InternalError e) {
+            // Deleted documents may be live again. Another thread must not open a snapshot before it learns of the
+            // failure.
+            flush = CompletableFuture.failedFuture(e);
+            throw e;
         } finally {
             previous.decRef();
         }

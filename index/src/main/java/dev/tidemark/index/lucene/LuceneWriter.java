@@ -3,7 +3,6 @@ package dev.tidemark.index.lucene;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.store.ShardWriter;
@@ -23,8 +22,8 @@ import java.util.function.Consumer;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -32,21 +31,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An {@link IndexWriter} in a scratch directory, which live records reach through a {@link BufferedIndex}. It never commits: {@link CommitFiles} makes any of its snapshots
+ * An {@link IndexWriter} in a scratch directory, which records reach through a {@link BufferedIndex}. It never commits: {@link CommitFiles} makes any of its snapshots
  * durable elsewhere. The directory is deleted once the writer and all of its snapshots are closed.
  */
 final class LuceneWriter implements ShardWriter {
     private static final Logger LOG = LoggerFactory.getLogger(LuceneWriter.class);
 
     /** About 20,000 documents of 1 KB. A search reads the buffer without early termination. */
-    private static final long MAX_LIVE_BUFFER_BYTES = 64 << 20;
+    private static final long MAX_BUFFER_BYTES = 64 << 20;
 
     private final LuceneNodeStorage node;
     private final ShardId shard;
     private final Schema schema;
     private final Path path;
     private final Directory directory;
-    private final IndexWriterConfig config;
     private final IndexWriter writer;
     private final IndexMetrics metrics;
 
@@ -58,13 +56,18 @@ final class LuceneWriter implements ShardWriter {
     private final Object syncLock = new Object();
     private Set<String> syncedFiles = Set.of();
     private volatile @Nullable String unindexedDocumentError;
-    private volatile long bufferBytes = MAX_LIVE_BUFFER_BYTES;
+    private volatile long bufferBytes = MAX_BUFFER_BYTES;
 
-    /** Null while records go straight to the writer. Changed under this object's lock. */
-    private volatile @Nullable BufferedIndex buffered;
+    // The fields below are guarded by this.
+    /** Null before the first record or snapshot, and after closing. */
+    private @Nullable BufferedIndex buffered;
 
-    /** Guarded by this. */
     private @Nullable LuceneSnapshot latestSnapshot;
+
+    /** Set by a backfill, whose snapshots are rare and are all committed. A commit would copy the buffer. */
+    private boolean flushBeforeSnapshot;
+
+    private boolean closed;
 
     LuceneWriter(
             LuceneNodeStorage node,
@@ -81,52 +84,24 @@ final class LuceneWriter implements ShardWriter {
         this.unindexedDocumentError = unindexedDocumentError;
         metrics = node.getMetrics();
         directory = new ScratchDirectory(node.openDirectory(path));
-        config = WriterConfigs.createConfig(schema, segment -> warmSegments(List.of(segment)), failure -> {
-            if (!destroyed.get()) {
-                onFailure.accept(failure);
-            }
-        });
+        IndexWriterConfig config =
+                WriterConfigs.createConfig(schema, segment -> warmSegments(List.of(segment)), failure -> {
+                    if (!destroyed.get()) {
+                        onFailure.accept(failure);
+                    }
+                });
         writer = new IndexWriter(directory, config);
     }
 
     @Override
     public synchronized void applyLiveRecord(DocumentRecord record) throws IOException {
-        BufferedIndex index = buffered;
-        if (index == null) {
-            index = new BufferedIndex(
-                    writer,
-                    schema,
-                    () -> trackReader(DirectoryReader.open(writer)),
-                    this::warmSegments,
-                    this::reportUnindexed);
-            buffered = index;
-        }
-        // One buffer fills while the previous one is flushed. The snapshots of each older reader keep a further buffer
-        // on
-        // the heap, and while the read point stalls a replica holds dozens, so beyond four readers the buffers shrink.
-        int readerCount = referenceCount.get() - 1;
-        index.applyRecord(record, Math.min(2 * bufferBytes / Math.max(4, readerCount), MAX_LIVE_BUFFER_BYTES));
+        getIndex().applyRecord(record, false, computeMaxBufferBytes());
     }
 
     @Override
-    public void applyRecord(DocumentRecord record, boolean absent) throws IOException {
-        if (buffered != null) {
-            stopBuffering();
-        }
-        if (!(record instanceof DocumentRecord.Put put)) {
-            writer.deleteDocuments(StoredDocuments.createIdTerm(record.id()));
-            return;
-        }
-        try {
-            writeDocument(put, schema.createDocument(put), absent);
-        } catch (RuntimeException e) {
-            // A closed writer has met a failure of the disk or the JVM. An open one has only rejected this document.
-            if (!writer.isOpen() || writer.getTragicException() != null) {
-                throw e;
-            }
-            reportUnindexed(put, e);
-            writeDocument(put, StoredDocuments.createUnindexedDocument(put), false);
-        }
+    public synchronized void applyRecord(DocumentRecord record, boolean absent) throws IOException {
+        flushBeforeSnapshot = true;
+        getIndex().applyRecord(record, absent, computeMaxBufferBytes());
     }
 
     @Override
@@ -138,8 +113,7 @@ final class LuceneWriter implements ShardWriter {
     public synchronized Snapshot openSnapshot() throws IOException {
         long startNanos = System.nanoTime();
         LuceneSnapshot previous = latestSnapshot;
-        BufferedIndex index = buffered;
-        LuceneSnapshot snapshot = index == null ? openWriterSnapshot(previous) : openBufferedSnapshot(index, previous);
+        LuceneSnapshot snapshot = createSnapshot(previous);
         latestSnapshot = snapshot;
         if (previous != null && !previous.equals(snapshot)) {
             previous.close();
@@ -177,7 +151,6 @@ final class LuceneWriter implements ShardWriter {
 
     void setBufferBytes(long bufferBytes) {
         this.bufferBytes = bufferBytes;
-        config.setRAMBufferSizeMB((double) bufferBytes / (1 << 20));
     }
 
     /** Makes the contents of {@code files} durable. Segment files are immutable, so each is synced once. */
@@ -207,13 +180,28 @@ final class LuceneWriter implements ShardWriter {
         node.warmSegments(shard, segments);
     }
 
-    private void writeDocument(DocumentRecord.Put put, List<IndexableField> document, boolean absent)
-            throws IOException {
-        if (absent) {
-            writer.addDocument(document);
-        } else {
-            writer.updateDocument(StoredDocuments.createIdTerm(put.id()), document);
+    private BufferedIndex getIndex() throws IOException {
+        if (closed) {
+            throw new AlreadyClosedException("the writer of shard " + shard + " is closed");
         }
+        if (buffered == null) {
+            buffered = new BufferedIndex(
+                    writer,
+                    schema,
+                    () -> trackReader(DirectoryReader.open(writer)),
+                    this::warmSegments,
+                    this::reportUnindexed);
+        }
+        return buffered;
+    }
+
+    /**
+     * One buffer fills while the previous one is flushed. The snapshots of each older reader keep a further buffer on the
+     * heap, and while the read point stalls a replica holds dozens, so beyond four readers the buffers shrink.
+     */
+    private long computeMaxBufferBytes() {
+        int readerCount = referenceCount.get() - 1;
+        return Math.min(2 * bufferBytes / Math.max(4, readerCount), MAX_BUFFER_BYTES);
     }
 
     private void reportUnindexed(DocumentRecord.Put put, RuntimeException cause) {
@@ -229,16 +217,12 @@ final class LuceneWriter implements ShardWriter {
         }
     }
 
-    private LuceneSnapshot openWriterSnapshot(@Nullable LuceneSnapshot previous) throws IOException {
-        if (previous != null && previous.getBase().isCurrent()) {
-            return previous;
+    private LuceneSnapshot createSnapshot(@Nullable LuceneSnapshot previous) throws IOException {
+        BufferedIndex index = getIndex();
+        if (flushBeforeSnapshot) {
+            flushBeforeSnapshot = false;
+            index.flushChanges();
         }
-        DirectoryReader reader = trackReader(DirectoryReader.open(writer));
-        return new LuceneSnapshot(shard.indexId(), reader, LuceneSnapshot.listLeaves(reader), this);
-    }
-
-    private LuceneSnapshot openBufferedSnapshot(BufferedIndex index, @Nullable LuceneSnapshot previous)
-            throws IOException {
         index.maybeFlush();
         List<LeafReader> leaves = index.listLeaves();
         if (previous != null && previous.getLeaves().equals(leaves)) {
@@ -254,19 +238,12 @@ final class LuceneWriter implements ShardWriter {
         return reader;
     }
 
-    private synchronized void stopBuffering() throws IOException {
-        BufferedIndex index = buffered;
-        if (index != null) {
-            index.flushChanges();
-            releaseReaders();
-        }
-    }
-
     private synchronized void releaseReaders() throws IOException {
         LuceneSnapshot snapshot = latestSnapshot;
         BufferedIndex index = buffered;
         latestSnapshot = null;
         buffered = null;
+        closed = true;
         IOUtils.close(snapshot == null ? null : snapshot::close, index == null ? null : index::close);
     }
 

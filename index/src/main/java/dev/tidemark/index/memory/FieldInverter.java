@@ -18,7 +18,7 @@ import org.apache.lucene.util.Version;
 
 /**
  * Adds the values that one document has in one field to an inverted index. It computes the same positions and norm as
- * {@code IndexWriter} and rejects the same tokens, because a backfill indexes the same documents with that class.
+ * {@code IndexWriter} and rejects the same tokens, because a flush passes them to that class.
  */
 final class FieldInverter {
     private final InvertedIndex index;

@@ -4,7 +4,7 @@ import dev.tidemark.core.record.DocumentRecord;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** The mutable, non-durable documents of a shard. Calls block. Thread-safe, except where stated. */
+/** The mutable, non-durable documents of a shard. Calls block. Thread-safe. */
 public interface ShardWriter extends AutoCloseable {
     /**
      * Replaces or deletes the document. A document that cannot be indexed is stored unindexed (I2).
@@ -14,8 +14,8 @@ public interface ShardWriter extends AutoCloseable {
     void applyRecord(DocumentRecord record, boolean absent) throws IOException;
 
     /**
-     * Has the effect of {@link #applyRecord}, but makes the next snapshot cheap. No other record may be applied at the
-     * same time, and a change between the two methods is slow.
+     * Has the effect of {@link #applyRecord}, but leaves the next snapshot cheap. After that method, the next snapshot
+     * first writes the documents in memory to the disk.
      */
     default void applyLiveRecord(DocumentRecord record) throws IOException {
         applyRecord(record, false);

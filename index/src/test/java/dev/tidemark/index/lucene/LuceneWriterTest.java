@@ -1,6 +1,7 @@
 package dev.tidemark.index.lucene;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.ShardId;
@@ -34,6 +35,7 @@ import java.util.stream.Collectors;
 import org.apache.lucene.index.CheckIndex;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.AfterEach;
@@ -147,6 +149,18 @@ class LuceneWriterTest {
                 assertThat(listCoreKeys(snapshot.getLeaves())).isNotEmpty().allMatch(warmedKeys::contains);
             }
         }
+    }
+
+    @Test
+    void closedWriterRejectsRecordsOfARunningChunk() throws IOException {
+        LuceneWriter writer = (LuceneWriter) storage.openWriter(null);
+        applyRandomRecords(writer, false);
+        Snapshot snapshot = writer.openSnapshot();
+        writer.close();
+        assertThatThrownBy(() -> writer.applyRecord(generator.createPut(seqNo + 1, "a"), true))
+                .isInstanceOf(AlreadyClosedException.class);
+        assertAndClose(new ExpectedSnapshot(snapshot, seqNos));
+        assertThat(writer.isDestroyed()).isTrue();
     }
 
     @Test
