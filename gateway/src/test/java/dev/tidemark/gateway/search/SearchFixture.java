@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.search;
 
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.FilterLeafReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
@@ -152,13 +154,19 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 writer.openSnapshot().close();
             }
         }
-        for (Put put : puts.subList(backfillCount, puts.size())) {
+        // This snapshot ends the backfill, so that the next one flushes nothing.
+writer.openSnapshot().close();
+for (Put put : puts.subList(backfillCount, puts.size())) {
             writer.applyLiveRecord(put);
         }
         return ((LuceneSnapshot) writer.openSnapshot()).getSearcher();
     }
 
-    CompletableFuture<ReadResponse> startSearch(String body) {
+    List<LeafReader> listSegments() {
+return searchers.stream().flatMap(searcher -> searcher.getLeafContexts().stream()).map(leaf -> FilterLeafReader.unwrap(leaf.reader())).toList();
+}
+
+CompletableFuture<ReadResponse> startSearch(String body) {
         return operations.search("items", Map.of(), body.replace('\'', '"').getBytes(UTF_8), FreshnessDemand.NONE);
     }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.search;
 
+import dev.tidemark.index.memory.MemoryReader;
+import org.apache.lucene.index.SegmentReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
@@ -83,6 +85,7 @@ class SearchResultsTest {
         REPLICAS.add(new SearchFixture(DEFINITION, puts, 1, Map.of()));
         REPLICAS.add(new SearchFixture(DEFINITION, puts, 2, Map.of()));
         REPLICAS.getLast().nodeCount = SHARD_COUNT;
+assertThat(REPLICAS.getFirst().listSegments()).hasAtLeastOneElementOfType(MemoryReader.class).hasAtLeastOneElementOfType(SegmentReader.class);
     }
 
     @AfterAll
