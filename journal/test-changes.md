@@ -156,7 +156,8 @@ that a deletion waits anyway.
 | `ReadFailuresTest`, another query | As strict: a search for all documents no longer takes the searcher where the test blocks. |
 | `DocumentCodecTest` | The format that it tested is gone. The replacement omits tombstones, which `DocumentStoreTest` covers. |
 | `ShapedLink`, the index module's models, `OpenSearchProcess` | New abilities, or moved. A deep queue is the default, as before. |
-| `bench` | No check was weakened. `--skip-probes` omits the lag and the sampled checks, so such a run is no evidence for P1. |
+| `bench` | Except for the next row, no check was weakened. `--skip-probes` omits the lag and the sampled checks, so such a run is no evidence for P1. |
+| `bench` waits for late writes | **Justified, but was too wide.** A write of unknown outcome may take effect late, so one read was wrong. The repeated reads accepted a listing that was created, seen, and then vanished, which the single read would have reported. A listing may now vanish only if a delete was sent. `REVERTED_CREATES` plants that defect, and went unreported before. |
 
 ### What the memory segment had made vacuous
 - **`SearchResultsTest` and `ReadFailuresTest`** imitated a memory segment with an unsorted Lucene one. They now search real

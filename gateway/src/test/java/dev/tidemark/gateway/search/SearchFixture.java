@@ -1,7 +1,5 @@
 package dev.tidemark.gateway.search;
 
-import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.FilterLeafReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
@@ -65,6 +63,8 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.IOUtils;
 import tools.jackson.databind.JsonNode;
@@ -155,18 +155,21 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
             }
         }
         // This snapshot ends the backfill, so that the next one flushes nothing.
-writer.openSnapshot().close();
-for (Put put : puts.subList(backfillCount, puts.size())) {
+        writer.openSnapshot().close();
+        for (Put put : puts.subList(backfillCount, puts.size())) {
             writer.applyLiveRecord(put);
         }
         return ((LuceneSnapshot) writer.openSnapshot()).getSearcher();
     }
 
     List<LeafReader> listSegments() {
-return searchers.stream().flatMap(searcher -> searcher.getLeafContexts().stream()).map(leaf -> FilterLeafReader.unwrap(leaf.reader())).toList();
-}
+        return searchers.stream()
+                .flatMap(searcher -> searcher.getLeafContexts().stream())
+                .map(leaf -> FilterLeafReader.unwrap(leaf.reader()))
+                .toList();
+    }
 
-CompletableFuture<ReadResponse> startSearch(String body) {
+    CompletableFuture<ReadResponse> startSearch(String body) {
         return operations.search("items", Map.of(), body.replace('\'', '"').getBytes(UTF_8), FreshnessDemand.NONE);
     }
 

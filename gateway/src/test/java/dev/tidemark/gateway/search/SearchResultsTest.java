@@ -1,12 +1,11 @@
 package dev.tidemark.gateway.search;
 
-import dev.tidemark.index.memory.MemoryReader;
-import org.apache.lucene.index.SegmentReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.HashRange;
+import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.lucene.index.SegmentReader;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,7 +85,9 @@ class SearchResultsTest {
         REPLICAS.add(new SearchFixture(DEFINITION, puts, 1, Map.of()));
         REPLICAS.add(new SearchFixture(DEFINITION, puts, 2, Map.of()));
         REPLICAS.getLast().nodeCount = SHARD_COUNT;
-assertThat(REPLICAS.getFirst().listSegments()).hasAtLeastOneElementOfType(MemoryReader.class).hasAtLeastOneElementOfType(SegmentReader.class);
+        assertThat(REPLICAS.getFirst().listSegments())
+                .hasAtLeastOneElementOfType(MemoryReader.class)
+                .hasAtLeastOneElementOfType(SegmentReader.class);
     }
 
     @AfterAll

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.bench;
 
+import dev.tidemark.rig.workload.Write;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,7 +48,7 @@ final class UnknownWrites {
 
     /**
      * Records {@code found}, which {@link #getExpectation} allows, unless it cannot follow the previous observation: a
-     * change must raise the version or delete the listing, and a deleted listing stays deleted.
+     * change must raise the version or be a delete that was sent, and a deleted listing stays deleted.
      */
     boolean tryAdvanceListing(int slot, ListingState found) {
         ListingState previous = state.getListing(slot);
@@ -56,6 +57,12 @@ final class UnknownWrites {
                 && found.exists()
                 && !found.equals(previous)
                 && (found.version() <= previous.version() || deletedSlots.contains(slot))) {
+            return false;
+        }
+        if (previous.exists()
+                && !found.exists()
+                && getExpectation(slot).unknownWrites().stream()
+                        .noneMatch(write -> write.kind() == Write.Kind.DELETE)) {
             return false;
         }
         if (previous.exists() && !found.exists() && history.areDeletesFinal()) {

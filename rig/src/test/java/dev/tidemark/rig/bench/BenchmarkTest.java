@@ -127,6 +127,7 @@ class BenchmarkTest {
         "LOST_PRICE_CHANGES, hit_state sampled_write final_state",
         "LOST_DELETES, sampled_write final_state",
         "REVERTED_WRITES, final_state",
+        "REVERTED_CREATES, final_state",
         "WRONG_VERSION, sampled_write final_state",
         "IGNORED_FILTER, hit_query",
         "REVERSED_SORT, hit_query",

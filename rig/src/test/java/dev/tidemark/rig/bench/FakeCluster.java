@@ -30,6 +30,8 @@ final class FakeCluster implements AutoCloseable {
         LATE_WRITES,
         /** Some price changes get 503 and take effect, but are undone after the first {@code _mget}. */
         REVERTED_WRITES,
+        /** Creates after the load get 503 and take effect, but are undone after the first {@code _mget}. */
+        REVERTED_CREATES,
         /** Throttles the load, sends no replication headers, and lets a write create a deleted document again. */
         PLAIN_OPENSEARCH,
         DECREASING_WATERMARK,
@@ -151,6 +153,14 @@ final class FakeCluster implements AutoCloseable {
             applyWrite(action, id, body);
             Document written = documents.get(id);
             deferredChanges.add(() -> documents.replace(id, written, previous));
+        } else if (defect == Defect.REVERTED_CREATES
+                && updated
+                && !action.equals("update")
+                && !action.equals("delete")
+                && !documents.containsKey(id)) {
+            applyWrite(action, id, body);
+            Document written = documents.get(id);
+            deferredChanges.add(() -> documents.remove(id, written));
         } else {
             return applyWrite(action, id, body);
         }
