@@ -170,8 +170,6 @@ that a deletion waits anyway.
   committed 49 segments that were flushed from memory and 40 from backfills, and `corrupt_file` draws `buffered.records` as a
   kind of its own. That run committed only one merged segment, so merges rest on `LuceneWriterTest` and on `bench`.
 
-document at each poll. The planted differences, the assertions and the timeouts are unchanged. Not yet second-read.
-
 ## `final_state` and late writes of unknown outcome
 
 Bench read the listings with writes of unknown outcome once, after a `_refresh`, and demanded that state of every region.

@@ -136,6 +136,8 @@ writes/s to two regions on six shared cores.
 | One read | 30 s | 0 |
 | Repeated reads | 1 s | 0. After the first read, 980 of 68,456 listings changed, each to a state that its unknown writes explain. |
 
+After a restart of the cluster with the 1,440 violations, `verify` found all six replicas equal to the home store.
+
 Bench now reads until nothing changes (`test-changes.md`). The first guess, that both sides time out after 30 s, named
 only one way to such a write. The client's 30 s include its wait for a connection, so it can abandon a request that it has
 just sent, and a gateway answers 503 once the leader has been unresponsive for about a second. The manual did not say that
@@ -145,8 +147,8 @@ nothing: an entry that was appended in time can commit at any later time.
 **No product bug was found.** The search was a reading of the sequencer, the store, the batch codec, the gateway's
 forwarding and `BufferedIndex`, and `StoreModelTest`. That test compares the log, the responses and two RocksDB stores with
 a map, byte for byte, through hot keys, successive deltas, re-creates, a lagging store, leader changes, restarts and
-checkpoints. It passed four seeds.
+checkpoints. It passed 20 seeds, and failed with each of two planted bugs in deltas.
 
 **Not proven: that the original 140 had this cause.** That run cannot be examined, and the symptom was reproduced only
-with a shortened timeout. Two attempts at the default, with a paused gateway, left no write unanswered and show nothing. The
-model test has one thread, so races between workers and the store's writer rest on `DocumentStoreTest` and on these runs.
+with a shortened timeout. At the default, a gateway paused for 38 s left about 2,000 writes unanswered and caused no
+violation, with either bench; two earlier attempts left none unanswered. The model test has one thread, so races between workers and the store's writer rest on `DocumentStoreTest` and on these runs.
