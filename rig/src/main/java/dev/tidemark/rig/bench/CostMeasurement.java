@@ -81,6 +81,8 @@ final class CostMeasurement {
             if (phase.has("us_per_search")) {
                 Map<String, Double> microsByRole = new TreeMap<>();
                 phase.path("us_per_search").forEachEntry((role, micros) -> microsByRole.put(role, micros.asDouble()));
+                // No search reaches a log node, so a difference there is the noise of its compactions.
+                microsByRole.remove("log");
                 putCost(result.withObjectProperty("searches").putObject(mix), microsByRole)
                         .set("latency", phase.path("searches"));
             }

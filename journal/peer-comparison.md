@@ -1,0 +1,123 @@
+# Comparing CPU cost with OpenSearch
+
+## The problem
+
+Two targets are ratios to a tuned OpenSearch: writes per CPU second (2x), and searches per CPU second under writes (3x
+for queries that never repeat, 5x for the mix). Nothing measured them. `tidemark compare` does now; its method is in
+`docs/comparison.md`. All figures are CPU microseconds on a 32-core virtual machine that ran nothing else, though its host
+had other tenants. Tidemark had TLS and one copy; OpenSearch had no TLS. Search costs leave out the log nodes.
+
+## Results
+
+One run each.
+
+| | Tidemark | OpenSearch | ratio | Tidemark | OpenSearch | ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Commit, listings, shards | `171bae1`, 10M, 4 | | | `d250e1c`, 2.5M, 1 | | |
+| Writes/s, searches/s | 15,000, 1,500 | afterwards | | 3,750, 4,500 | at the same time | |
+| Write | 168 | 507 | 3.0 | 562 | 509 | 0.9 |
+| Search, mix | 1,388 | 8,820 | 6.4 | 598 | 2,490 | 4.2 |
+| Search, never repeated | 865 | 11,024 | 12.7 | 598 | 3,038 | 5.1 |
+| Lag p50, ms | 89 | 4,112 | | 79 | 1,417 | |
+| Lag p99, ms | 283 | 7,111 | | 134 | 5,079 | |
+| Search p50, mix, ms | 10.8 | 10.9 | | 6.6 | 4.9 | |
+| Search p99, mix, ms | 26 | 168 | | 15 | 371 | |
+| Load, s | 173 | 125 | | 158 | 53 | |
+| Violations | 0 | 3,303 | | 0 | 8,388 | |
+
+- OpenSearch was near saturation in both runs. Its violations are failed requests (429), except for 197 at 10M whose kind
+  was not printed. Contention for cores probably raises its CPU time, so the search ratios may be too high.
+- At 10M the mix cannot really cost 60% more than the queries that never repeat. The index node's share was 926 against
+  381, which is the noise of merges at so low a search rate. The mean of the two is about 1,130.
+- 5,000 searches gave equal answers on `d250e1c` (2.5M listings) and on `171bae1` (300,000). At 10M the two engines ran in
+  separate invocations, so their answers were not compared.
+
+| class, at 2.5M | Tidemark, mix | OpenSearch, mix | Tidemark, never repeated | OpenSearch, never repeated |
+| --- | --- | --- | --- | --- |
+| Two words by score | 337 | 1,370 | 390 | 1,888 |
+| Word by date | 508 | 2,769 | 539 | 3,046 |
+| Category by date | 678 | 2,958 | 609 | 4,828 |
+| Word by price | 710 | 3,154 | 846 | 2,854 |
+| Brand facet | 1,179 | 5,177 | 1,574 | 7,087 |
+
+Each class had one round of 3 measured seconds. At 10M, one round was too little: some differences were negative.
+
+## Why the write ratio depends on the rate
+
+| writes/s | index | relays | gateways | a tenth of the log nodes | total |
+| --- | --- | --- | --- | --- | --- |
+| 3,750 (`d250e1c`, beside OpenSearch) | 262 | 151 | 98 | 51 | 562 |
+| 7,500 (`f03e937`) | 113 | 78 | 62 | 27 | 280 |
+| 15,000 (`171bae1`) | 70 | 39 | 42 | 17 | 168 |
+
+The three relays use 0.57 cores at every rate: heartbeats, exchanges and batches, not writes. So one small region misses
+the write target, and half of the standard rate meets it. For searches at 2.5M the gateways cost more than the index node
+(306 against 232). The cost is in their I/O threads: HTTP with TLS 135, transport 75, control messages 45.
+
+## Before and after
+
+`dc10eaa` and `4c07674` alternately, on 12 cores beside two other measurements: 1M listings, 2 shards, 3,750 writes/s,
+1,500 searches/s, 30 s of warm-up. The host withheld much CPU time during the first pair.
+
+| | `dc10eaa` | `4c07674` |
+| --- | --- | --- |
+| Write | 712, 583, 661 | 481, 431, 464 |
+| of which the index node | 393, 329, 381 | 124, 158, 161 |
+| Search, mix | 2,289, 2,159, 2,184 | 615, 1,044, 1,009 |
+| Search, never repeated | 2,513, 2,362, 2,260 | 774, 1,031, 821 |
+| Lag p50, ms | 272, 117, 141 | 92, 74, 78 |
+| Load, s | 150, 105, 95 | 67, 50, 44 |
+
+## Tuning OpenSearch
+
+The baseline had the index sort, a 1 s refresh, an asynchronous translog, no merge throttling, no concurrent segment search
+and 8 GB of G1 heap. 2.5M listings, 3,750 writes/s, 600 searches/s, 6 cores each, one run per change.
+
+| change | write | mix | never repeated | kept |
+| --- | --- | --- | --- | --- |
+| None, three runs | 487, 450, 467 | 2,336, 2,167, 1,813 | 1,698, 2,891, 2,766 | |
+| 2 shards | 502 | 2,998 | 3,871 | no |
+| Parallel collector | 429 | 2,391 | 1,561 | yes |
+| No merges on refresh | 429 | 1,681 | 1,765 | yes |
+| 2 MB floor, no compound files | 410 | 2,028 | 2,330 | yes |
+| The same with 4 segments per tier | 555 | 2,981 | 1,609 | no |
+| 64 MB floor, 4 segments per tier | 672 | 2,260 | 2,125 | no |
+| `log_byte_size` policy | 622 | 1,972 | 3,068 | no |
+| 33% deletions allowed, no compound files | 444 | 2,492 | 2,705 | no |
+| A larger, more eager query cache | 479 | 2,653 | 2,328 | no |
+| No query cache | 348 | 2,342 | 1,701 | no |
+| Concurrent segment search (its default) | 460 | 4,053 | 2,646 | no |
+
+The search columns are noisy by a quarter, so only the second shard and concurrent search are clearly worse. A second
+series had the kept changes, shorter phases, 1M listings and 1,500 searches/s:
+
+| change | write | mix | never repeated |
+| --- | --- | --- | --- |
+| None, two runs | 598, 575 | 2,408, 2,585 | 2,614, 2,547 |
+| No query cache, two runs | 595, 470 | 2,385, 2,054 | 2,113, 2,233 |
+| A larger, more eager query cache | 651 | 2,117 | 2,227 |
+| 5 segments per tier | 477 | 2,122 | 2,270 |
+
+Without its query cache OpenSearch may be 10 to 15% cheaper, and so it may with 5 segments per tier; the two cheapest runs
+were also the ones in which the host was quietest. The cache stays on because the target says so. Other shard counts were
+not tried at 10M, and the three kept changes were not measured together against the baseline.
+
+## Mistakes
+
+- The first version had four long search phases and one baseline for all. Merges use a core for tens of seconds, so the
+  baseline moved a search's cost by a quarter. Phases now last 4 s and use their neighbours.
+- The first idle test wanted every process under 0.1 cores. On a loaded machine an idle node uses 0.1 to 0.4.
+- Log nodes were first counted in a search's cost. Their share ranged from -159 to 329 at 1M, and is only noise.
+- Running both engines at once seemed fairer, since they share the host's noise. But the log nodes then used 0.3 cores
+  more in the search phases, though no search reaches them.
+- Merges that have not been triggered at the end of a run are not counted, for either engine. Measuring writes last, on an
+  index that already has deletions, only reduces that error.
+
+## The generator
+
+Against a server with canned responses, with TLS, on a saturated machine, `bench` used 8.5 us per write at 100,000 writes/s
+(0.87 cores) and 45 us per search at 15,000/s. The server could not keep up in either run, so they show cost, not delay.
+Half of the write samples were cache misses on the vocabulary's strings, on the one scheduling thread. With the words in one
+array of 16-byte slots, a listing takes 6.4, 7.1 and 6.8 us against 15.4, 9.9 and 11.9 (alternately), with equal output.
+Searches now get one scheduling thread for every 20,000/s, which has not been run above that rate. At 45 us, 200,000
+searches/s need 9 cores.
