@@ -58,3 +58,13 @@ After that fix, the disks of a whole home region were filled for 12 s under 1,50
 first check, about 10 s after the space was back, with no restart; the benchmark found no wrong answer and no lost write,
 and `verify` was clean. On one node RocksDB itself failed, and the store was reopened; no automated test covers that yet.
 One limit remains: a replica whose write fails closes its readers, so a shard whose copies are all full answers 503 rather than stale.
+
+## A log node that did not halt, and a server that did not close
+
+On two cores, `DiskFaultIT` failed once in two runs. A node found a damaged table file as it started, and closed its Raft
+server moments after starting it. The close did not end within its 60 s. **That hang is not explained**; the timeout now logs
+every thread's stack.
+
+The timeout should have halted the process, but the node ran on without its log. Ratis's `ExitUtils` installs its own
+default handler of uncaught exceptions, and with `System.exit` disabled that handler only logs. So no uncaught exception had
+halted a log node. `RatisMember` now restores the node's handler.

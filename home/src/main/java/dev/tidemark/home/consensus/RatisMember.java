@@ -51,8 +51,11 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
 
     static {
+        Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
         // Ratis would call System.exit when it cannot bind its port.
         ExitUtils.disableSystemExit();
+        // That has installed Ratis's default handler, which would now only log, and leave a broken node running.
+        Thread.setDefaultUncaughtExceptionHandler(handler);
     }
 
     private final RoleContext context;

@@ -4,18 +4,22 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.util.AwaitToRun;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Closes a Ratis server. {@code SegmentedRaftLog.close} joins its cache eviction thread while it holds the lock that
  * this thread may be waiting for, so that thread is stopped first.
  */
 final class RatisShutdown {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisShutdown.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private RatisShutdown() {}
@@ -40,6 +44,9 @@ final class RatisShutdown {
                 .completeOnTimeout(false, TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                 .join();
         if (!closed) {
+            Thread.getAllStackTraces()
+                    .forEach((thread, stack) ->
+                            LOG.error("thread [{}] is {} at {}", thread.getName(), thread.getState(), List.of(stack)));
             throw new IllegalStateException("the Raft server " + server.getId() + " did not close within " + TIMEOUT);
         }
     }
