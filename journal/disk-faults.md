@@ -61,7 +61,7 @@ One limit remains: a replica whose write fails closes its readers, so a shard wh
 
 ## A log node that did not halt, and a server that did not close
 
-On two cores, `DiskFaultIT` failed once in two runs. A node found a damaged table file as it started, and closed its Raft
+On two cores, `DiskFaultIT` failed once in three runs. A node found a damaged table file as it started, and closed its Raft
 server moments after starting it. The close did not end within its 60 s. **That hang is not explained**; the timeout now logs
 every thread's stack.
 

@@ -96,5 +96,6 @@ The unit tests and linters take 10 to 11 minutes, and the tests on real processe
   bytes when the samples timed out. Both now retry. The test's load is unchanged.
 - A race in the leader's handover ([membership.md](membership.md)), and an outdated set-up in `VerifyIT`
   ([test-changes.md](test-changes.md)). Neither depends on the core count.
+- A log node that did not halt, after a Raft server that did not close ([disk-faults.md](disk-faults.md)).
 
 `DelayedDeliveryIT`, which once measured 4.6 s here, passed its 3 s limit in both runs. We did not find out which change did that.
