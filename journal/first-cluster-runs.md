@@ -3,8 +3,8 @@
 ## The goal
 
 30,000 saved writes/s and 4,500 searches/s for 5 minutes, on 2 million listings in five regions, with every lag under 3 s,
-on about 140 cores. The first commit that does this is to be tagged `baseline`. **No commit has done it yet, so there is
-no tag.** `284ac28` came closest.
+on about 140 cores. The first commit that does this is tagged `baseline`: it is
+**`4b18d80e1c354d900ce5c0ffe58b26e31d36b341`**. The last section has its runs. Of the eleven attempts before it, `284ac28` came closest.
 
 ## Every attempt
 
@@ -35,7 +35,7 @@ The runs that finished showed no wrong answer. Together they cost about 225 core
 - **"Another run will be luckier."** Steal rose through the morning. Attempts 8 to 10 should not have been made without
   first measuring it on an idle minute of the cluster.
 
-## What to do next
+## What we planned next
 
 Make the write cheaper before trying again, because that is the only source of margin. In a profile of an index node that
 also searches, merges took 32% of the samples, the flush at each tick 21%, adding documents 10% and searches 34%. The
@@ -66,3 +66,47 @@ copy) when `au-1` had been back for 6 s and was still replaying. The shard had n
 and its lag reached 14.7 s; no answer was wrong. That is two failures of one shard, which is not promised. The second
 schedule moved the third kill to another region and passed at 7,000 writes/s. `test-changes.md` judges it less strict,
 because no restarted copy has to serve alone. The strict form, killing `au-3` once its region is green, has not been run.
+
+## After the write path was made cheaper
+
+The [memory segment](memory-segment.md), the [home's write path](write-path-speed.md) and the [search cache](search-speed.md)
+came before the next attempt. So the baseline has TLS and much of the speed work; `284ac28` and `dc10eaa` are the commits
+without that work. Steal was also lower than in the morning, at most 0.7 cores on a node.
+
+| | commit | result |
+| --- | --- | --- |
+| 12 | `f27ba07`, 150 cores, 6 shards | 30,239 writes/s, maximum lag 754 ms, but **one search of 1.35 million got 503**, so it does not count. |
+| 13 | `4b18d80` | Passed: no failed request, maximum lag 639 ms. |
+
+In attempt 12 the generator stalled for a second and then opened many TLS connections at once. A gateway needed over 500 ms
+from taking a read point to reaching the shards, on every retry, and replicas kept a replaced point for only that long. They
+keep it for 2 s now, which costs a few bit sets.
+
+The baseline has two bugs that were found later and do not touch the workload: a `terms` query on a number misses documents
+that are still in memory, and a peer copy can mix the files of two processes. It is for measuring, not for running.
+
+On one machine the strict kill schedule passed on `4b18d80` at 3,000 writes/s: `au` was green 9 s after `au-1` restarted, and
+then lost `au-3`. Only 16 cores were free, and other work shared the caches. The first try, at 4,000 writes/s on cold JVMs and
+with builds on the same cores, had lags of up to 18 s without any fault and 3.7 s with the kills; no answer was wrong.
+
+### Rebuilds
+| commit | run | result |
+| --- | --- | --- |
+| `f27ba07` | From home | No write refused, maximum lag 1.3 s. The last 30 of its 135 s had no traffic. |
+| `f27ba07` | Local, with an outage of 100 s | 150 to 340 s; lag under 1 s; caught up in 82 s; 5 searches got 429; `verify` clean |
+| `8aa8ae3` | From home | **Failed: the farthest region's three 8 GiB disks filled.** Two copies of two generations took 2.8 KB per listing, with merges and pinned commits. The replicas failed and restarted in a loop, each time looked live, and flow control throttled all writers in bursts. That is not fixed. |
+| `4c07674` | Both, and an outage, on 24 GiB disks | In `docs/performance.md` |
+
+After the last run the first `verify` said "not clean". The farthest region cut over while it ran, which leaves the old
+generation's replicas unverified; we cut its output before reading the states, so that is an inference. `bench` had just
+found no difference in 5% of that generation's listings, and a second `verify` was clean.
+
+**Wrong guess:** "skipping the live puts of unrequested hashes will make a rebuild fast." The local rebuild went from 150-340 s
+to 117-146 s, and the one from home cannot be compared. The nodes stayed saturated: with so few listings, the live
+stream replaces the whole index every 80 s.
+
+### Replacing nodes
+On `0d5294a`, 15 hosts of 2 or 3 cores in five regions were set up from the tarball by `docs/deployment.md`, with TLS and
+keys. A home node with all four roles and a distant one with three were replaced during a 150 s audit: no violation, no failed
+read, no write of unknown outcome, and a maximum lag of 0.8 s. The hosts had no running systemd, so the nodes ran the unit's
+command as its user; `systemd-analyze verify` accepts the unit.
