@@ -118,3 +118,7 @@ On commit `f27ba07`, seven failed. Four are in [simulation-routes.md](simulation
 | 21086 | A peer copy could not be decoded. | The copy had the description of a commit from one process, and its file from that node's wiped and restored successor, whose commit ids had started again. **With files of equal names and lengths, the replica would have served the documents of one tick as those of another.** | Requests name the opening of the replica that described the commit. `RecoveryTest` |
 | 70019 | A region received nothing more from a log node that had restarted. | The new process accepted the old subscription's id, and then a credit that echoed the old process's clock. The negative round trip closed the pacer's window for good. | An echo from the future is ignored. `FrameSenderTest` |
 | 32278 | No replica began its catch-up. | The point survived in the registers, but its catalog on no relay, and an index node delivered no view without it. | The fix for seed 17440. |
+
+## The third run of 100,000 seeds
+
+Seeds 1 to 100,000 on commit `8aa8ae3`: none failed. It took 15 minutes on 40 cores.
