@@ -30,7 +30,7 @@ once. That gives about 100 µs per write, whatever the tick. Only not indexing a
   documents. Each document is analysed once. Deletions that arrive meanwhile are looked up again in the new segments.
 - Any held tick must be committable, also one between two flushes. The commit stores the unflushed documents as records,
   and opening it indexes them again. Flushing at each commit would have tied the flush to a tick that the writer has passed.
-- A backfill still writes to the `IndexWriter`, from many threads. So there are two indexing paths, and replicas must agree.
+- A backfill at first still wrote to the `IndexWriter`, so there were two indexing paths, and replicas had to agree.
   `MemorySegmentTest` compares every term, position, norm, doc value and point with Lucene's own segment.
 
 ## Measurements
@@ -69,8 +69,9 @@ They are half of the writes and are indexed whole. Patching the price, `_seq_no`
 about 50 µs per write. But `_seq_no` is the last key of the index sort, which makes ties break alike on every replica, and
 the search cache relies on immutable segments. Both would need another design, and searches are most of the cores.
 
-## Not built: memory segments for a backfill
+## At first not built: memory segments for a backfill
 In a profile of a bulk load, `IndexWriter` spends 45% on inversion, 18% on flushes and 10% on merges, and the memory segment
 inverts about three times faster. But it needs 2.5 times the heap per document, and a backfill fills one buffer per thread,
 so its flushes would be of about 7,000 documents and add merges. The estimated net gain is a fifth. Live records would
-also have to delete from buffers that other threads are filling or flushing.
+also have to delete from buffers that other threads are filling or flushing. [write-cost.md](write-cost.md) later used one
+buffer per shard, which avoids both, and measured a gain of a third.
