@@ -1,11 +1,11 @@
-# The first fault campaign on separate machines
+# Fault campaigns on separate machines
 
 ## Why
 
 One machine cannot drop unsynced data, slow a disk or partition a region internally. The audit had never met those faults,
 nor a real write load.
 
-## The run
+## The first run
 
 Commit `8ae621d`, with TLS and API keys. Three regions (130 and 250 ms, 200 Mbit/s), 19 nodes of 8 cores: three log nodes,
 one copy of each shard in two regions and two copies in the farthest. 2 million listings, 30,000 writes/s offered, 300
@@ -40,3 +40,65 @@ writes). `verify` was clean on 48 replicas of 2,709,419 documents, in 29 s. No n
   writers for it, also for a second copy.
 - No packet loss, no pause past 60 s, no power loss of a whole distant region, and no outage past retention.
 - The three regions were a saving; the goal is five.
+
+## Five regions, with the 3 s checked
+
+**No run has yet passed with the 3 s checked.** None gave a wrong answer or lost a write.
+
+All three runs had two copies in each of five regions, 2 million listings, 30,000 writes/s, 1,000 searches/s, 10% of channel
+messages reordered and 10% duplicated, and rebuilds. Each region, and the log group, got one seeded fault every 34 s, so up to six
+ran at once. A fault from a node's own script was skipped if its region was not green; power losses and partitions were not.
+
+### Run 1, `d7ffa78`: a relay collapses
+Each region had three 6-core nodes with relay, index and gateway, and two 8-core index nodes. After one power loss, `eu` fell 116 s
+behind and stayed there, and flow control held the writers near 3,000/s. We stopped it after 9 minutes, before the audit's checks.
+
+On the live cluster one relay had 79 subscriptions and the others none, and its four disk threads were busy.
+
+1. A shard that is behind reads the relay's log from disk, and each such read decodes the records of every shard.
+2. Those reads shared one queue with the log's own syncs and with the other relays' replay. The other two relays fell behind, so
+   every shard moved to the first.
+3. A point needs two relays, so it followed the slower one, to ticks that the replicas had dropped.
+4. Every replica then replayed each such point from its commit, which added a subscription. The point moved before any finished.
+
+`49a8223` limits the shards' reads to three of five threads, nearest to the head first; delays the next replay after a useless
+one; and gives the live steps more threads, since a catching-up replica held one for seconds. The simulation cannot find this:
+its reads cost no CPU. There is only a unit test of the queue.
+
+Our script also had a bug: it asked who led at the moment of the fault, failover was faster than the nodes' schedules were apart, and so it
+hit two leaders in a row.
+
+### Run 2, `49a8223`: the same layout, short of CPU
+No collapse, but `lag_ms` reached 4.3 s in `eu` after the same power loss, and passed 3 s several more times. The 6-core nodes had under
+one idle core and the 8-core nodes six, because replicas are placed by count. We stopped it after 3 minutes.
+
+### Run 3, `48f739d`: relays on their own machines
+The 6-core nodes kept only the relays and gateways, and each region had four 8-core index nodes (five in the farthest): 294 cores.
+That is an easier test than runs 1 and 2, and no second reader has judged the change.
+
+| fault | count |
+| --- | --- |
+| `kill -9` | 28 |
+| Pause | 24 |
+| Old disk, empty disk | 14, 12 |
+| Power loss | 12 |
+| Partition | 12 |
+| Full disk | 10 |
+| Clock five minutes ahead | 7 |
+
+Of these 119, at least 12 hit the leader; another 19 were skipped. In 810 s, 29,179 writes/s were saved. The listings were
+rebuilt from home and from local data, and the audit's index reached generation 65. `verify` was clean on 100 replicas. The audit (370,733
+writes, 401,261 reads) and `bench` found no violation but of the lag limit: **281 of the audit's 989,075 lag checks.** `bench` counts from
+the scheduled time, and had 0.9% over 3 s, with a maximum of 10.8 s.
+
+| audit's lag | what happened | cause |
+| --- | --- | --- |
+| 7.5 s and 7.3 s | The leader failed while one follower was still catching up after its own fault, and writes stopped for 7 s. In the first case that follower was 3,500 entries behind, 7 s after it had been reported as recovered. | Inferred from the logs: the new leader commits nothing until that follower has its log, so the last acknowledged writes get no tick. |
+| 3.1 to 3.3 s, in three periods of 15 s | The leader was paused within seconds of a fault of a relay, in the same or another region. | Not diagnosed. |
+
+### What to do next
+1. Find why a follower catches up so slowly: about 3,500 entries were not copied in 7 s. And report a log node as recovering
+   until it is near the leader's commit index, not just past its floor, so that green means that the next fault is covered.
+2. Diagnose the leader's pause beside a relay's fault.
+3. Flow control refused 403,000 writes, and in run 1 took 10 s to recover from a stall of 2 s.
+4. Place replicas by load or cores, then repeat run 2's layout. A run of this size costs about 100 core-hours.
