@@ -97,8 +97,9 @@ the scheduled time, and had 0.9% over 3 s, with a maximum of 10.8 s.
 | 3.1 to 3.3 s, in three periods of 15 s | The leader was paused within seconds of a fault of a relay, in the same or another region. | Not diagnosed. |
 
 ### What to do next
-1. Find why a follower catches up so slowly: about 3,500 entries were not copied in 7 s. And report a log node as recovering
-   until it is near the leader's commit index, not just past its floor, so that green means that the next fault is covered.
+1. That follower had copied about 310 entries a second, under three times the live rate, after a checkpoint that left it 49 s
+   behind. Speed that up, or send a second checkpoint. Also report a log node as recovering until it is near the leader's commit
+   index, not just past its floor, so that green means that the next fault is covered.
 2. Diagnose the leader's pause beside a relay's fault.
 3. Flow control refused 403,000 writes, and in run 1 took 10 s to recover from a stall of 2 s.
 4. Place replicas by load or cores, then repeat run 2's layout. A run of this size costs about 100 core-hours.
