@@ -175,7 +175,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     /** The callers bound the queue: one step per subscription, one window of chunks, a few file tasks per replica. */
     private Executor createPool(String namePrefix, int threadCount, UnaryOperator<ThreadFactory> wrapFactory) {
         ThreadFactory threads = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
-        ExecutorService pool = new ThreadPoolExecutor(
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 0,
@@ -183,6 +183,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 new LinkedBlockingQueue<>(),
                 wrapFactory.apply(threads),
                 new ThreadPoolExecutor.DiscardPolicy());
+        pool.prestartAllCoreThreads();
         pools.add(pool);
         return pool;
     }

@@ -277,10 +277,16 @@ final class ParentSelector {
         return compatible;
     }
 
-    /** A path through this region would be a cycle. */
+    /**
+     * A path through this region would be a cycle. An empty relay at home takes no detour: the log nodes may be starting
+     * a new history, and another region would give it the previous one.
+     */
     private boolean isDetour(Source source) {
         Upstream upstream = source.status().upstream();
-        return upstream.connected()
+        boolean emptyAtHome = log.getHeadSeqNo() == 0
+                && context.node().region().equals(context.getTopology().homeRegion());
+        return !emptyAtHome
+                && upstream.connected()
                 && upstream.leader()
                 && upstream.path().stream().noneMatch(context::isInRegion);
     }
