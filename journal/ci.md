@@ -49,3 +49,11 @@ In the complete run above, the modules before `cli` took six minutes one after a
 and the other tests on real processes about nine. `rig` alone took 141 s in one fork, mostly waiting, so it and `gateway`
 now also use one fork for 8 cores. Considered and left: more parallel model checks (14 s against 11 s), and starting
 `DiskFaultIT` first, which by the classes' times saves about 50 s but needs an order that also changes that of the methods.
+
+## The whole run after the speed work
+It took 16 minutes on 32 cores, and two classes failed. Neither test was changed.
+- **`StalenessIT`** suspends the live indexing threads. Their pool had grown to four per core and started threads on demand, so
+  a new one kept indexing. The pools now start all threads at once.
+- **`BackupIT`** wipes home. The log nodes needed 7 s to found the new group, so after 3 s an empty relay of home took the old history
+  through another region, and home's own region could not show the new index. An empty relay at home now takes no such
+  detour. The cause is from the logs; no directed test forces this race.
