@@ -98,7 +98,8 @@ with builds on the same cores, had lags of up to 18 s without any fault and 3.7 
 | `4c07674` | Both, and an outage, on 24 GiB disks | In `docs/performance.md` |
 
 After the last run the first `verify` said "not clean". The farthest region cut over while it ran, which leaves the old
-generation's replicas unverified; we cut its output before reading the states, so that is an inference. `bench` had just
+generation's replicas unverified. We cut its output before reading the states, but the gateway logs an error for each replica
+that differs, and its log has none. `verify` should follow a cutover, and does not yet. `bench` had just
 found no difference in 5% of that generation's listings, and a second `verify` was clean.
 
 **Wrong guess:** "skipping the live puts of unrequested hashes will make a rebuild fast." The local rebuild went from 150-340 s
