@@ -92,3 +92,39 @@ remains because the relays keep the log for it. The cost is that a failover to a
 
 The target queueing delay is 1.2 s, up from 1. At 1.4 s, a 40% loss of capacity at a 500 ms round trip gave 3,242 ms of lag.
 The campaign has not been repeated.
+
+## The 403,000 refusals were not flow control
+
+The five-region campaign counted 403,218 writes with status 429, and we blamed flow control. The time series says otherwise. Seconds
+312 to 321 and 377 to 385 have 413,000 failures, and each other leader fault has about 5,000. In those two periods there was no leader:
+in the first, `leading term 9` was logged 7 s after the old leader was paused. The gateways held writes for 2.5 s and then refused
+the rest, presumably at their request budget; the reasons were not recorded.
+
+Flow control did delay writes. After a relay's fault held one region's stream for 2 to 3 s (seconds 190 and 250), the median
+acknowledgement took 0.5 to 1.4 s for 2 to 6 s. A stall looked like a capacity of zero: the estimate followed the drain rate down, and
+the window closed. The same rule held all writers at `write.min_rate` for as long as a region's disks were full.
+
+Slower writes do not end a stall, so a region that was keeping up and then stops keeps its estimate, and 1.25 times the previous
+rate is admitted. After 10 s it counts as recovering. While it drains, the limit is at least 70% of its drain rate. In
+`FlowControlTest`, at a steady 3,000 writes/s into a region that can apply 6,000:
+
+| stall | maximum acknowledgement, before | refused | after | refused |
+| --- | --- | --- | --- | --- |
+| 2 s | 1,277 ms | 0 | 16 ms | 0 |
+| 3 s | 2,318 ms | 330 | 16 ms | 0 |
+| 6 s | 5,201 ms | 9,420 | 16 ms | 0 |
+| 30 s | 13,580 ms | 82,530 | 16 ms | 0 |
+
+The cost is that a bulk load which meets a stall of over 10 s runs unthrottled until `CatchUpLimit` starts, and that the
+slowest region of the bulk test (400 writes/s, a step every 0.5 s) peaks at 2.2 s of lag instead of 1.6 s. The other three are unchanged.
+
+- **The first version took every gap of 0.6 s for a stall.** An overloaded replica advances in large steps, and with steps of 1.4 s a
+  bulk load reached 4.8 s of lag. A gap now counts only after 2 s without a standing queue, which gives 1.9 s (1.8 s before).
+- **Restoring half of the recent peak capacity after a slowdown gained nothing,** and was removed. With or without it, writes were prompt
+  again 2 s after a region had run at a tenth of the write rate for 7 s. The simulation did not reproduce the 10 s that the first campaign
+  took to recover from a stall; that region was also short of CPU.
+
+**A slow second copy may still fall about two minutes behind.** A copy that cannot sustain the write rate is of no use for the 3 s
+promise at any threshold, and a lower one would throttle every region for each cold restart. What was wrong was counting the *slowest* copy: with 15
+copies of each shard, any one of a hundred could throttle all writers. Only the second most advanced copy of a shard counts now. The relays still
+keep the log for a slower one.

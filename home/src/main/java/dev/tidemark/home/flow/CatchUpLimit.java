@@ -25,27 +25,31 @@ final class CatchUpLimit {
     private final double startBacklogAge;
     private final double minDrainRatio;
 
+ /** Home always admits this rate, so no limit helps a copy that is slower. */
+ private final double minimumRate;
+
     /** The write rate at which the limit started, or 0 while there is no limit. */
     private double originalRate;
 
     private double lastAdvanceTime;
     private double limit = Double.POSITIVE_INFINITY;
 
-    private CatchUpLimit(double startBacklogAge, double minDrainRatio) {
+    private CatchUpLimit(double startBacklogAge, double minDrainRatio, double minimumRate) {
+ this.minimumRate = minimumRate;
         this.startBacklogAge = startBacklogAge;
         this.minDrainRatio = minDrainRatio;
     }
 
-    static CatchUpLimit createForRegion() {
-        return new CatchUpLimit(END_BACKLOG_AGE, 0);
+    static CatchUpLimit createForRegion(double minimumRate) {
+ return new CatchUpLimit(END_BACKLOG_AGE, 0, minimumRate);
     }
 
     /**
-     * For a region's slowest copy. The read point does not wait for it, so the limit only bounds the log that the relays
-     * keep for it, and the time to fail over to it. At less than half of the write rate, it counts as failed.
+     * For the second most advanced copy of each shard. The read point does not wait for it, so the limit only bounds the
+     * time to fail over to it. At less than half of the write rate, it counts as failed.
      */
-    static CatchUpLimit createForSlowestCopy() {
-        return new CatchUpLimit(60, 0.5);
+    static CatchUpLimit createForSecondCopy(double minimumRate) {
+ return new CatchUpLimit(60, 0.5, minimumRate);
     }
 
     double getLimit() {
@@ -80,7 +84,7 @@ final class CatchUpLimit {
             boolean speedsUp = drainRate > MIN_SPEEDUP_RATIO * computeDrainRate(samples.getFirst(), middle);
             originalRate = fallsBack && !speedsUp ? drainRate + backlogGrowthRate : 0;
         }
-        if (originalRate > 0 && drainRate >= minDrainRatio * originalRate) {
+        if (originalRate > 0 && drainRate >= Math.max(minimumRate, minDrainRatio * originalRate)) {
             limit = RECOVERY_RATE_RATIO * drainRate;
         }
     }

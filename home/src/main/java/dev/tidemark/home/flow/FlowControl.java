@@ -17,7 +17,7 @@ public final class FlowControl {
     private static final int BYTES_PER_WRITE = 1024;
     private static final double BURST_SECONDS = 0.1;
     private static final double AVERAGING_SECONDS = 2;
-    private static final double UNMEASURED_CAPACITY_RATIO = 2.5;
+    
     private static final Duration INITIAL_RATE_WINDOW = Duration.ofSeconds(5);
     private static final Duration MIN_ADMISSION_DELAY = Duration.ofMillis(1);
     private static final Duration MAX_ADMISSION_DELAY = Duration.ofMillis(20);
@@ -57,17 +57,16 @@ public final class FlowControl {
      *
      * @param receivedSeqNo the position that its link has delivered
      * @param appliedSeqNo the position that every one of its live shards has applied
-     * @param slowestSeqNo the position that every live copy of those shards has applied
+     * @param secondCopySeqNo the position that two live copies of each of those shards have applied
      */
-    public void updateRegion(String region, long receivedSeqNo, long appliedSeqNo, long slowestSeqNo) {
-
+    public void updateRegion(String region, long receivedSeqNo, long appliedSeqNo, long secondCopySeqNo) {
         regionLimits
                 .computeIfAbsent(
                         region,
                         _ -> new RegionRateLimit(
-                                tickInterval, silenceTimeout, UNMEASURED_CAPACITY_RATIO * minimumRate, initialRate))
+                                tickInterval, silenceTimeout, minimumRate, initialRate))
                 .updateProgress(
-                        measureProgress(receivedSeqNo, appliedSeqNo), measureProgress(receivedSeqNo, slowestSeqNo));
+                        measureProgress(receivedSeqNo, appliedSeqNo), measureProgress(receivedSeqNo, secondCopySeqNo));
         refillBudget();
     }
 

@@ -94,7 +94,7 @@ final class Leader {
                 region,
                 regions.getReceivedSeqNo(region),
                 regions.getAppliedSeqNo(region, catalog),
-                regions.getSlowestSeqNo(region, catalog));
+                regions.getSecondCopySeqNo(region, catalog));
         CatalogEditor editor = catalogService.createEditor();
         Catalog rebuilt = rebuilds.evaluateReport(status, editor);
         Catalog next = rebuilt.seqNo() != catalog.seqNo() ? rebuilt : membership.evaluateReport(status, editor);

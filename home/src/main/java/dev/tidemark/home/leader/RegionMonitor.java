@@ -28,7 +28,7 @@ final class RegionMonitor {
 
     private record Report(RegionStatus status, long nanoTime) {}
 
-    private record ReplicaId(String node, ShardId shard) {}
+    
 
     private final EventLoop loop;
     private final long startNanos;
@@ -96,10 +96,13 @@ final class RegionMonitor {
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
-    /** Returns the position of the slowest replica of a serving shard that is open and follows the stream. */
-    long getSlowestSeqNo(String region, Catalog catalog) {
+    /**
+     * Returns the position that every serving shard has applied on two replicas, of those that are open and follow the
+     * stream. A failover needs no more, so further replicas do not count.
+     */
+    long getSecondCopySeqNo(String region, Catalog catalog) {
         Set<ShardId> servingShards = collectShardPositions(region, catalog).keySet();
-        Map<ReplicaId, Long> positions = new HashMap<>();
+        Map<ShardId, Map<String, Long>> positions = new HashMap<>();
         for (Report report : listUsableReports(region, recentReportAge)) {
             report.status()
                     .replicas()
@@ -107,10 +110,9 @@ final class RegionMonitor {
                             .filter(replica -> replica.state() == ReplicaStatus.State.FOLLOWING
                                     && replica.appliedSeqNo() > 0
                                     && servingShards.contains(replica.shard()))
-                            .forEach(replica -> positions.merge(
-                                    new ReplicaId(node, replica.shard()), replica.appliedSeqNo(), Math::max)));
+                            .forEach(replica -> positions.computeIfAbsent(replica.shard(), _ -> new HashMap<>()).merge(node, replica.appliedSeqNo(), Math::max)));
         }
-        return positions.values().stream().reduce(Long.MAX_VALUE, Math::min);
+        return positions.values().stream().flatMap(byNode -> byNode.values().stream().sorted(Comparator.reverseOrder()).limit(2)).reduce(Long.MAX_VALUE, Math::min);
     }
 
     RegionReplication describeRegion(String region, Catalog catalog) {

@@ -36,7 +36,7 @@ class CatchUpLimitTest {
     }
 
     private static Outcome simulateLoad(double copyRate, int pauseSeconds) {
-        CatchUpLimit limit = CatchUpLimit.createForSlowestCopy();
+        CatchUpLimit limit = CatchUpLimit.createForSecondCopy(OFFERED_RATE / 10);
         double[] totalCosts = new double[STEP_COUNT + 1];
         double drainedCost = 0;
         double maxBacklogAge = 0;

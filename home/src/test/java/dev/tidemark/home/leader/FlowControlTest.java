@@ -1,5 +1,6 @@
 package dev.tidemark.home.leader;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +42,8 @@ class FlowControlTest {
     private int appliedBatchCount;
     private double applyBudget;
     private long appliedTickSeqNo;
+    private int progressStepCount = 1;
+    private long reportedSeqNo;
     private long maxLagMs;
     private long maxLatencyMs;
     private long savedCount;
@@ -78,6 +81,7 @@ class FlowControlTest {
 
     @Test
     void refusesOnlyTheTailOfRequestThatOutlastsQueueTimeout() {
+ regionCapacity = 100;
         runLoad(0, 1);
         sendWrites(Collections.nCopies(10_000, createIndexWrite("a", "{}")), () -> {});
         runLoad(0, 20);
@@ -134,9 +138,52 @@ class FlowControlTest {
         assertThat(getLagMs()).isLessThan(1_000);
     }
 
-    @Test
-    void admitsMinimumRateWhileRegionIsStalled() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 6, 30})
+    void doesNotSlowSteadyWritesForAStalledRegion(int stallSeconds) {
+        regionCapacity = 6_000;
+        runLoad(3_000, 30);
+        maxLatencyMs = 0;
+        rejectedCount = 0;
         regionCapacity = 0;
+        runLoad(3_000, stallSeconds);
+        regionCapacity = 6_000;
+        runLoad(3_000, stallSeconds + 3);
+
+        assertThat(maxLatencyMs).isLessThan(100);
+        assertThat(rejectedCount).isZero();
+        assertThat(getLagMs()).isLessThan(1_000);
+    }
+
+    @Test
+    void recoversSoonAfterRegionHasBeenVerySlow() {
+        regionCapacity = 6_000;
+        runLoad(3_000, 20);
+        regionCapacity = 300; runLoad(3_000, 7);
+        regionCapacity = 6_000;
+runLoad(3_000, 2);
+maxLatencyMs = 0;
+runLoad(3_000, 2);
+
+assertThat(maxLatencyMs).isLessThan(100);
+assertThat(getLagMs()).isLessThan(1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {70, 140})
+    void boundsLagOfBulkLoadWhenRegionReportsProgressInLargeSteps(int stepCount) {
+        progressStepCount = stepCount;
+        regionCapacity = 1_500;
+        runLoad(0, 1);
+        startBulkLoaders(4, Collections.nCopies(200, createIndexWrite("a", "{}")));
+        runLoad(0, 42);
+
+        assertThat(maxLagMs).isLessThan(2_500);
+    }
+
+    @Test
+    void admitsMinimumRateWhileRegionIsSlowerThanThat() {
+        regionCapacity = 100;
         runLoad(0, 1);
         startBulkLoaders(2, Collections.nCopies(20, createIndexWrite("a", "{}")));
         runLoad(0, 10);
@@ -148,7 +195,7 @@ class FlowControlTest {
 
     @Test
     void chargesLargeDocumentsByTheirSize() {
-        regionCapacity = 0;
+        regionCapacity = 5;
         runLoad(0, 1);
         startBulkLoaders(2, List.of(createIndexWrite("a", "{'text':'" + "x".repeat(20 << 10) + "'}")));
         runLoad(0, 10);
@@ -189,7 +236,8 @@ class FlowControlTest {
             home.simulation.runFor(Duration.ofNanos(STEP_NANOS));
             advanceRegion();
             maxLagMs = Math.max(maxLagMs, getLagMs());
-            if (connected && step % 7 == 0) {
+            reportedSeqNo = step % progressStepCount == 0 ? appliedTickSeqNo : reportedSeqNo;
+ if (connected && step % 7 == 0) {
                 RegionReport report = createReport();
                 home.simulation.schedule(oneWayNanos, () -> home.send(report));
             }
@@ -224,7 +272,7 @@ class FlowControlTest {
                 : home.committedBatches.get(receivedBatchCount - 1).lastSeqNo();
         LinkStatus link = new LinkStatus("us-1", "us", List.of(), receivedSeqNo, 0, 0, 0, false);
         Map<String, List<ReplicaStatus>> replicas =
-                Map.of("eu-1", List.of(createReplica(appliedTickSeqNo)), "eu-2", List.of(createReplica(0)));
+                Map.of("eu-1", List.of(createReplica(reportedSeqNo)), "eu-2", List.of(createReplica(0)));
         return new RegionReport(new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, replicas, List.of()));
     }
 
