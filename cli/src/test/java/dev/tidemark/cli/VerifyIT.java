@@ -121,6 +121,33 @@ class VerifyIT {
         }
     }
 
+    /** A paused replica keeps the verification running until its generation has been replaced. */
+    @Test
+    void followsACutover() throws IOException {
+        cluster.createIndex("rebuilt", "{}");
+        cluster.execute(HOME, "POST", "/rebuilt/_bulk", "{\"index\": {}}\n{}\n");
+        cluster.execute(HOME, "POST", "/rebuilt/_rebuild", "{\"cutover\": \"manual\"}");
+        String region = "/regions/" + remoteRegion;
+        TestCluster.waitFor("the new generation")
+                .until(() -> cluster.execute(HOME, "GET", "/rebuilt/_rebuild", "").at(region + "/state").asString().equals("ready"));
+        String node = cluster.getProcesses().getTopology().listNodes(remoteRegion, Role.INDEX).getLast();
+        cluster.getProcesses().pauseNode(node);
+        try {
+            cluster.execute(HOME, "POST", "/rebuilt/_verify?wait_for_completion=false&timeout=60s", "");
+            cluster.execute(HOME, "POST", "/rebuilt/_rebuild/_cutover", "");
+            TestCluster.waitFor("the verification of the new generation")
+                    .until(() -> cluster.execute(HOME, "GET", "/rebuilt/_verify", "").findValuesAsString("generation").contains("2"));
+        } finally {
+            cluster.getProcesses().resumeNode(node);
+        }
+
+        JsonNode result = TestCluster.waitFor("the end of the verification")
+                .until(() -> cluster.execute(HOME, "GET", "/rebuilt/_verify", ""), task -> !task.required("state").asString().equals("running"));
+        assertThat(result.required("clean").asBoolean()).as("%s", result).isTrue();
+        assertThat(result.required("replicas")).hasSize(2 * 2);
+        cluster.getProcesses().awaitGreen(TestCluster.TIMEOUT);
+    }
+
     private static JsonNode verifyIndex(String index, String query) throws IOException {
         RestRequest request = RestRequest.create("POST", "/" + index + "/_verify" + query);
         return cluster.getTarget(HOME)

@@ -18,6 +18,7 @@ final class ReplicaFindings {
     private boolean truncated;
     private long comparedWidth;
     private @Nullable String abandonReason;
+ private boolean retired;
 
     ReplicaFindings(ReplicaTarget target) {
         this.target = target;
@@ -41,6 +42,16 @@ final class ReplicaFindings {
     /** Excludes the replica from the rest of the pass. */
     synchronized void abandon(String reason) {
         abandonReason = reason;
+    }
+
+    /** Excludes a replica that the catalog no longer lists. Its successors are verified instead. */
+    synchronized void retire() {
+        retired = true;
+        abandonReason = "a cutover or a move has replaced it";
+    }
+
+    synchronized boolean isRetired() {
+        return retired;
     }
 
     synchronized @Nullable String getAbandonReason() {

@@ -1,5 +1,7 @@
 package dev.tidemark.gateway.verify;
 
+import java.util.Optional;
+import java.util.function.Supplier;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.Role;
@@ -38,8 +40,9 @@ final class VerifyPass {
      * @param minimumSeqNo a replica is compared only at or past this position
      * @param failureTimeout how long a replica, or home, may fail before it is abandoned
      * @param catchUpTimeout how long a replica may take to reach {@code minimumSeqNo}
+     * @param currentTargets fetches the replicas that the catalog lists now, or nothing if home does not answer
      */
-    record Options(long indexId, long minimumSeqNo, Duration failureTimeout, Duration catchUpTimeout) {}
+    record Options(long indexId, long minimumSeqNo, Duration failureTimeout, Duration catchUpTimeout, Supplier<Optional<List<ReplicaTarget>>> currentTargets) {}
 
     private final RoleContext context;
     private final Options options;
@@ -131,10 +134,13 @@ final class VerifyPass {
                 skippedCount.addAndGet(home.changedIds().size());
                 return home.checksums().range().end();
             } catch (RangeComparison.ReplicaException e) {
-                e.getCauses().forEach((replica, cause) -> {
+                Optional<List<ReplicaTarget>> listed = options.currentTargets().get();
+ e.getCauses().forEach((replica, cause) -> {
                     boolean behind = hasStatus(cause, ShardViews.TICK_NOT_HELD_STATUS);
                     Duration timeout = behind ? options.catchUpTimeout() : options.failureTimeout();
-                    if (hasFailedFor(timeout, List.of(replica, behind), firstFailureNanos)) {
+                    if (listed.isPresent() && !listed.get().contains(replica.getTarget())) {
+   replica.retire();
+ } else if (hasFailedFor(timeout, List.of(replica, behind), firstFailureNanos)) {
                         replica.abandon(String.valueOf(cause.getMessage()));
                     }
                 });

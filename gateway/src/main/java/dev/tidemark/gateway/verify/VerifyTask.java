@@ -1,5 +1,9 @@
 package dev.tidemark.gateway.verify;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.concurrent.CopyOnWriteArrayList;
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.index.verify.ReplicaVerifyProtocol.ReplicaDiscardRequest;
@@ -22,7 +26,9 @@ final class VerifyTask {
     private static final Duration DISCARD_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration RESTORE_TIMEOUT = Duration.ofHours(6);
 
-    private enum State {
+    private static final int MAX_PASS_COUNT = 5;
+
+ private enum State {
         RUNNING,
         REPAIRING,
         COMPLETED,
@@ -33,7 +39,11 @@ final class VerifyTask {
     private final RoleContext context;
     private final String indexName;
     private final VerifyPass.Options options;
-    private final VerifyPass pass;
+    
+/** The first pass, then one for the successors of the replicas that each has retired. */
+ private final List<VerifyPass> passes = new CopyOnWriteArrayList<>();
+
+
     private final Thread thread;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private volatile State state = State.RUNNING;
@@ -49,7 +59,7 @@ final class VerifyTask {
         this.context = context;
         this.indexName = indexName;
         this.options = options;
-        pass = new VerifyPass(context, options, targets);
+        passes.add(new VerifyPass(context, options, targets));
         thread = Thread.ofVirtual().name("verify-" + indexName).unstarted(() -> runTask(repair));
     }
 
@@ -67,8 +77,8 @@ final class VerifyTask {
 
     private void runTask(boolean repair) {
         try {
-            pass.compareReplicas();
-            List<ReplicaTarget> inconsistent = pass.getFindings().stream()
+            compareReplicas();
+ List<ReplicaTarget> inconsistent = listFindings().stream()
                     .filter(ReplicaFindings::isInconsistent)
                     .map(ReplicaFindings::getTarget)
                     .toList();
@@ -90,11 +100,50 @@ final class VerifyTask {
         }
     }
 
+    private void compareReplicas() throws InterruptedException, ExecutionException {
+        while (true) {
+            passes.getLast().compareReplicas();
+            List<ReplicaTarget> successors = listSuccessors(passes.getLast());
+            if (successors.isEmpty()) {
+                return;
+            }
+            if (passes.size() == MAX_PASS_COUNT) {
+                throw ApiException.unavailable("cutovers or moves have replaced replicas in each of " + MAX_PASS_COUNT + " passes");
+            }
+            passes.add(new VerifyPass(context, options, successors));
+        }
+    }
+
+    /** Returns the replicas without a result in the regions in which {@code pass} has retired one. */
+    private List<ReplicaTarget> listSuccessors(VerifyPass pass) {
+        Set<String> regions = pass.getFindings().stream()
+                .filter(ReplicaFindings::isRetired)
+                .map(replica -> replica.getTarget().region())
+                .collect(Collectors.toSet());
+        if (regions.isEmpty()) {
+            return List.of();
+        }
+        Set<ReplicaTarget> reported = listFindings().stream().map(ReplicaFindings::getTarget).collect(Collectors.toSet());
+        return options.currentTargets().get()
+                .orElseThrow(() -> ApiException.unavailable("home did not return the catalog after a cutover or a move"))
+                .stream()
+                .filter(target -> regions.contains(target.region()) && !reported.contains(target))
+                .toList();
+    }
+
+    /** A retired replica is reported only if it has shown a difference. */
+    private List<ReplicaFindings> listFindings() {
+        return passes.stream()
+                .flatMap(pass -> pass.getFindings().stream())
+                .filter(replica -> !replica.isRetired() || replica.isInconsistent())
+                .toList();
+    }
+
     /** Discards all at once, so that none is restored from another inconsistent one, then verifies them again. */
     private void repairReplicas(List<ReplicaTarget> targets) throws InterruptedException, ExecutionException {
         VerifyPass.Options recheckOptions = new VerifyPass.Options(
-                options.indexId(), options.minimumSeqNo(), options.failureTimeout(), RESTORE_TIMEOUT);
-        VerifyPass secondPass = new VerifyPass(context, recheckOptions, targets);
+                options.indexId(), options.minimumSeqNo(), options.failureTimeout(), RESTORE_TIMEOUT, options.currentTargets());
+ VerifyPass secondPass = new VerifyPass(context, recheckOptions, targets);
         recheck = secondPass;
         state = State.REPAIRING;
         CompletableFuture.allOf(secondPass.getFindings().stream()
@@ -122,17 +171,17 @@ final class VerifyTask {
                 .createObjectNode()
                 .put("index", indexName)
                 .put("state", currentState.name().toLowerCase(Locale.ROOT))
-                .put("progress", (secondPass == null ? pass : secondPass).getProgress())
+                .put("progress", (secondPass == null ? passes.getLast() : secondPass).getProgress())
                 .put("seq_no", options.minimumSeqNo())
-                .put("documents_checked", pass.getCheckedCount())
-                .put("documents_skipped", pass.getSkippedCount());
+                .put("documents_checked", passes.stream().mapToLong(VerifyPass::getCheckedCount).max().orElseThrow())
+                .put("documents_skipped", passes.stream().mapToLong(VerifyPass::getSkippedCount).max().orElseThrow());
         if (error != null) {
             json.put("error", error);
         }
         boolean clean = currentState == State.COMPLETED;
         ArrayNode replicas = json.arrayNode();
-        for (ReplicaFindings replica : pass.getFindings()) {
-            ReplicaFindings repaired = secondPass == null ? null : findReplica(secondPass, replica.getTarget());
+        for (ReplicaFindings replica : listFindings()) {
+ ReplicaFindings repaired = secondPass == null ? null : findReplica(secondPass, replica.getTarget());
             replica.writeFindings(replicas.addObject(), repaired);
             clean &= (repaired == null ? replica : repaired).isConsistent();
         }
