@@ -129,20 +129,30 @@ class VerifyIT {
         cluster.execute(HOME, "POST", "/rebuilt/_rebuild", "{\"cutover\": \"manual\"}");
         String region = "/regions/" + remoteRegion;
         TestCluster.waitFor("the new generation")
-                .until(() -> cluster.execute(HOME, "GET", "/rebuilt/_rebuild", "").at(region + "/state").asString().equals("ready"));
-        String node = cluster.getProcesses().getTopology().listNodes(remoteRegion, Role.INDEX).getLast();
+                .until(() -> cluster.execute(HOME, "GET", "/rebuilt/_rebuild", "")
+                        .at(region + "/state")
+                        .asString()
+                        .equals("ready"));
+        String node = cluster.getProcesses()
+                .getTopology()
+                .listNodes(remoteRegion, Role.INDEX)
+                .getLast();
         cluster.getProcesses().pauseNode(node);
         try {
             cluster.execute(HOME, "POST", "/rebuilt/_verify?wait_for_completion=false&timeout=60s", "");
             cluster.execute(HOME, "POST", "/rebuilt/_rebuild/_cutover", "");
             TestCluster.waitFor("the verification of the new generation")
-                    .until(() -> cluster.execute(HOME, "GET", "/rebuilt/_verify", "").findValuesAsString("generation").contains("2"));
+                    .until(() -> cluster.execute(HOME, "GET", "/rebuilt/_verify", "")
+                            .findValuesAsString("generation")
+                            .contains("2"));
         } finally {
             cluster.getProcesses().resumeNode(node);
         }
 
         JsonNode result = TestCluster.waitFor("the end of the verification")
-                .until(() -> cluster.execute(HOME, "GET", "/rebuilt/_verify", ""), task -> !task.required("state").asString().equals("running"));
+                .until(
+                        () -> cluster.execute(HOME, "GET", "/rebuilt/_verify", ""),
+                        task -> !task.required("state").asString().equals("running"));
         assertThat(result.required("clean").asBoolean()).as("%s", result).isTrue();
         assertThat(result.required("replicas")).hasSize(2 * 2);
         cluster.getProcesses().awaitGreen(TestCluster.TIMEOUT);

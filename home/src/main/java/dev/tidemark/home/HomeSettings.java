@@ -34,8 +34,11 @@ public final class HomeSettings {
     public static final Setting<Map<String, Integer>> REPLICAS_BY_REGION =
             new Setting<>("index.replicas_by_region", "", HomeSettings::parseReplicaCounts);
 
-    /** No shard of a region moves while this many of its replicas are being copied or are behind. */
-    public static final Setting<Integer> MAX_CONCURRENT_MOVES = Setting.ofInt("placement.max_concurrent_moves", 2, 1);
+    /**
+     * No shard of a region moves while this many of its replicas are being copied or are behind. With 0, the limit is
+     * the count of its nodes that can be copied from, and at least 2.
+     */
+    public static final Setting<Integer> MAX_CONCURRENT_MOVES = Setting.ofInt("placement.max_concurrent_moves", 0, 0);
 
     /** A new index or rebuild that would place more replicas on one index node is refused. */
     public static final Setting<Integer> MAX_REPLICAS_PER_NODE =

@@ -65,6 +65,9 @@ public record ClusterConfig(String clusterId, Topology topology, Settings settin
         if (!node.proxyPorts().isEmpty()) {
             entries.put("proxy_ports", new TreeMap<>(node.proxyPorts()));
         }
+        if (node.weight() != null) {
+            entries.put("weight", node.weight());
+        }
         return entries;
     }
 }

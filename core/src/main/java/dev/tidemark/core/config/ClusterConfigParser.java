@@ -88,7 +88,7 @@ public final class ClusterConfigParser {
 
     private static NodeSpec parseNode(YamlValue item) {
         item.rejectUnknownKeys(
-                List.of("name", "region", "roles", "host", "port", "raft_port", "http_port", "proxy_ports"));
+                List.of("name", "region", "roles", "host", "port", "raft_port", "http_port", "proxy_ports", "weight"));
         List<Role> roles = item.getEntry("roles").listItems().stream()
                 .map(role -> role.parseScalar(ClusterConfigParser::parseRole))
                 .distinct()
@@ -109,7 +109,22 @@ public final class ClusterConfigParser {
                 readPort(item.findEntry("port"), DEFAULT_TRANSPORT_PORT),
                 readRolePort(item.findEntry("raft_port"), roles, Role.LOG, DEFAULT_RAFT_PORT),
                 readRolePort(item.findEntry("http_port"), roles, Role.GATEWAY, DEFAULT_HTTP_PORT),
-                proxyPorts);
+                proxyPorts,
+                item.findEntry("weight")
+                        .map(weight -> readWeight(weight, roles))
+                        .orElse(null));
+    }
+
+    private static int readWeight(YamlValue value, List<Role> roles) {
+        if (!roles.contains(Role.INDEX)) {
+            throw value.createError("only a node with role [" + Role.INDEX + "] has a weight");
+        }
+        return value.parseScalar(text -> {
+            if (!text.matches("[1-9]\\d{0,3}")) {
+                throw new IllegalArgumentException("expected a weight from 1 to 9999, got [" + text + "]");
+            }
+            return Integer.parseInt(text);
+        });
     }
 
     private static int readRolePort(Optional<YamlValue> value, List<Role> roles, Role role, int defaultPort) {

@@ -1,9 +1,12 @@
 package dev.tidemark.core.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node of the cluster.
@@ -13,6 +16,7 @@ import java.util.Optional;
  * @param httpPort the HTTP port of a gateway, otherwise 0
  * @param proxyPorts for each region whose nodes connect through a WAN emulator on {@code host}, the port that they
  *     use instead of {@code port}
+ * @param weight the share of its region's replicas that an index node holds, or null for {@link #DEFAULT_WEIGHT}
  */
 public record NodeSpec(
         String name,
@@ -22,7 +26,26 @@ public record NodeSpec(
         int port,
         int raftPort,
         int httpPort,
-        Map<String, Integer> proxyPorts) {
+        Map<String, Integer> proxyPorts,
+        @JsonInclude(Include.NON_NULL) @Nullable Integer weight) {
+    public static final int DEFAULT_WEIGHT = 100;
+
+    /** Creates a node with the default weight. */
+    public NodeSpec(
+            String name,
+            String region,
+            List<Role> roles,
+            String host,
+            int port,
+            int raftPort,
+            int httpPort,
+            Map<String, Integer> proxyPorts) {
+        this(name, region, roles, host, port, raftPort, httpPort, proxyPorts, null);
+    }
+
+    public int resolveWeight() {
+        return weight == null ? DEFAULT_WEIGHT : weight;
+    }
 
     /** Returns the address on which the node listens. */
     public String resolveBindHost(Settings settings) {
@@ -35,7 +58,11 @@ public record NodeSpec(
     }
 
     public NodeSpec withProxyPorts(Map<String, Integer> ports) {
-        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, ports);
+        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, ports, weight);
+    }
+
+    public NodeSpec withWeight(@Nullable Integer newWeight) {
+        return new NodeSpec(name, region, roles, host, port, raftPort, httpPort, proxyPorts, newWeight);
     }
 
     /** Adds the node's addresses to {@code ownersByAddress}, and describes the first that has an owner already. */

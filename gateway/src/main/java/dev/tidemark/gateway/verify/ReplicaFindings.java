@@ -18,7 +18,7 @@ final class ReplicaFindings {
     private boolean truncated;
     private long comparedWidth;
     private @Nullable String abandonReason;
- private boolean retired;
+    private boolean retired;
 
     ReplicaFindings(ReplicaTarget target) {
         this.target = target;

@@ -1,7 +1,5 @@
 package dev.tidemark.gateway.verify;
 
-import java.util.Optional;
-import java.util.function.Supplier;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.Role;
@@ -16,6 +14,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -27,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Compares replicas with the home store over the whole hash space, a few bounded ranges at a time. Thread-safe. */
@@ -42,7 +42,12 @@ final class VerifyPass {
      * @param catchUpTimeout how long a replica may take to reach {@code minimumSeqNo}
      * @param currentTargets fetches the replicas that the catalog lists now, or nothing if home does not answer
      */
-    record Options(long indexId, long minimumSeqNo, Duration failureTimeout, Duration catchUpTimeout, Supplier<Optional<List<ReplicaTarget>>> currentTargets) {}
+    record Options(
+            long indexId,
+            long minimumSeqNo,
+            Duration failureTimeout,
+            Duration catchUpTimeout,
+            Supplier<Optional<List<ReplicaTarget>>> currentTargets) {}
 
     private final RoleContext context;
     private final Options options;
@@ -135,12 +140,12 @@ final class VerifyPass {
                 return home.checksums().range().end();
             } catch (RangeComparison.ReplicaException e) {
                 Optional<List<ReplicaTarget>> listed = options.currentTargets().get();
- e.getCauses().forEach((replica, cause) -> {
+                e.getCauses().forEach((replica, cause) -> {
                     boolean behind = hasStatus(cause, ShardViews.TICK_NOT_HELD_STATUS);
                     Duration timeout = behind ? options.catchUpTimeout() : options.failureTimeout();
                     if (listed.isPresent() && !listed.get().contains(replica.getTarget())) {
-   replica.retire();
- } else if (hasFailedFor(timeout, List.of(replica, behind), firstFailureNanos)) {
+                        replica.retire();
+                    } else if (hasFailedFor(timeout, List.of(replica, behind), firstFailureNanos)) {
                         replica.abandon(String.valueOf(cause.getMessage()));
                     }
                 });

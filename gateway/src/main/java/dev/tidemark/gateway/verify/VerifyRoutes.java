@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.verify;
 
-import java.util.Optional;
 import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.HomeClient;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -87,7 +87,8 @@ public final class VerifyRoutes implements AutoCloseable {
         if (tasks.values().stream().filter(VerifyRoutes::isRunning).count() >= MAX_RUNNING_TASK_COUNT) {
             throw ApiException.rejected("this gateway already runs " + MAX_RUNNING_TASK_COUNT + " verifications");
         }
-        VerifyPass.Options options = new VerifyPass.Options(index.id(), seqNo, timeout, timeout, () -> fetchTargets(index.id(), timeout));
+        VerifyPass.Options options =
+                new VerifyPass.Options(index.id(), seqNo, timeout, timeout, () -> fetchTargets(index.id(), timeout));
         VerifyTask task = new VerifyTask(
                 context, indexName, options, ReplicaTarget.listTargets(index, catalog.topology()), repair);
         tasks.put(indexName, task);
@@ -98,7 +99,10 @@ public final class VerifyRoutes implements AutoCloseable {
     /** Blocks. Returns nothing if home does not answer, or the index has been deleted. */
     private Optional<List<ReplicaTarget>> fetchTargets(long indexId, Duration timeout) {
         return home.callLeader(Lane.CONTROL, new GetCatalogRequest(), true, timeout)
-                .thenApply(response -> response.catalog().findIndex(indexId).map(index -> ReplicaTarget.listTargets(index, response.catalog().topology())))
+                .thenApply(response -> response.catalog()
+                        .findIndex(indexId)
+                        .map(index -> ReplicaTarget.listTargets(
+                                index, response.catalog().topology())))
                 .exceptionally(_ -> Optional.empty())
                 .join();
     }

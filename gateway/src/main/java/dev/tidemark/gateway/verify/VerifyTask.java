@@ -1,8 +1,5 @@
 package dev.tidemark.gateway.verify;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.concurrent.CopyOnWriteArrayList;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
@@ -12,8 +9,11 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +28,7 @@ final class VerifyTask {
 
     private static final int MAX_PASS_COUNT = 5;
 
- private enum State {
+    private enum State {
         RUNNING,
         REPAIRING,
         COMPLETED,
@@ -39,10 +39,9 @@ final class VerifyTask {
     private final RoleContext context;
     private final String indexName;
     private final VerifyPass.Options options;
-    
-/** The first pass, then one for the successors of the replicas that each has retired. */
- private final List<VerifyPass> passes = new CopyOnWriteArrayList<>();
 
+    /** The first pass, then one for the successors of the replicas that each has retired. */
+    private final List<VerifyPass> passes = new CopyOnWriteArrayList<>();
 
     private final Thread thread;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -78,7 +77,7 @@ final class VerifyTask {
     private void runTask(boolean repair) {
         try {
             compareReplicas();
- List<ReplicaTarget> inconsistent = listFindings().stream()
+            List<ReplicaTarget> inconsistent = listFindings().stream()
                     .filter(ReplicaFindings::isInconsistent)
                     .map(ReplicaFindings::getTarget)
                     .toList();
@@ -108,7 +107,8 @@ final class VerifyTask {
                 return;
             }
             if (passes.size() == MAX_PASS_COUNT) {
-                throw ApiException.unavailable("cutovers or moves have replaced replicas in each of " + MAX_PASS_COUNT + " passes");
+                throw ApiException.unavailable(
+                        "cutovers or moves have replaced replicas in each of " + MAX_PASS_COUNT + " passes");
             }
             passes.add(new VerifyPass(context, options, successors));
         }
@@ -123,9 +123,13 @@ final class VerifyTask {
         if (regions.isEmpty()) {
             return List.of();
         }
-        Set<ReplicaTarget> reported = listFindings().stream().map(ReplicaFindings::getTarget).collect(Collectors.toSet());
-        return options.currentTargets().get()
-                .orElseThrow(() -> ApiException.unavailable("home did not return the catalog after a cutover or a move"))
+        Set<ReplicaTarget> reported =
+                listFindings().stream().map(ReplicaFindings::getTarget).collect(Collectors.toSet());
+        return options
+                .currentTargets()
+                .get()
+                .orElseThrow(
+                        () -> ApiException.unavailable("home did not return the catalog after a cutover or a move"))
                 .stream()
                 .filter(target -> regions.contains(target.region()) && !reported.contains(target))
                 .toList();
@@ -142,8 +146,12 @@ final class VerifyTask {
     /** Discards all at once, so that none is restored from another inconsistent one, then verifies them again. */
     private void repairReplicas(List<ReplicaTarget> targets) throws InterruptedException, ExecutionException {
         VerifyPass.Options recheckOptions = new VerifyPass.Options(
-                options.indexId(), options.minimumSeqNo(), options.failureTimeout(), RESTORE_TIMEOUT, options.currentTargets());
- VerifyPass secondPass = new VerifyPass(context, recheckOptions, targets);
+                options.indexId(),
+                options.minimumSeqNo(),
+                options.failureTimeout(),
+                RESTORE_TIMEOUT,
+                options.currentTargets());
+        VerifyPass secondPass = new VerifyPass(context, recheckOptions, targets);
         recheck = secondPass;
         state = State.REPAIRING;
         CompletableFuture.allOf(secondPass.getFindings().stream()
@@ -173,15 +181,25 @@ final class VerifyTask {
                 .put("state", currentState.name().toLowerCase(Locale.ROOT))
                 .put("progress", (secondPass == null ? passes.getLast() : secondPass).getProgress())
                 .put("seq_no", options.minimumSeqNo())
-                .put("documents_checked", passes.stream().mapToLong(VerifyPass::getCheckedCount).max().orElseThrow())
-                .put("documents_skipped", passes.stream().mapToLong(VerifyPass::getSkippedCount).max().orElseThrow());
+                .put(
+                        "documents_checked",
+                        passes.stream()
+                                .mapToLong(VerifyPass::getCheckedCount)
+                                .max()
+                                .orElseThrow())
+                .put(
+                        "documents_skipped",
+                        passes.stream()
+                                .mapToLong(VerifyPass::getSkippedCount)
+                                .max()
+                                .orElseThrow());
         if (error != null) {
             json.put("error", error);
         }
         boolean clean = currentState == State.COMPLETED;
         ArrayNode replicas = json.arrayNode();
         for (ReplicaFindings replica : listFindings()) {
- ReplicaFindings repaired = secondPass == null ? null : findReplica(secondPass, replica.getTarget());
+            ReplicaFindings repaired = secondPass == null ? null : findReplica(secondPass, replica.getTarget());
             replica.writeFindings(replicas.addObject(), repaired);
             clean &= (repaired == null ? replica : repaired).isConsistent();
         }

@@ -34,13 +34,16 @@ public final class MembershipEditor {
         topology = catalog.topology();
     }
 
-    /** A node that is a member already may differ only in its proxy ports, which a new region extends. */
+    /** A node that is a member already may differ only in its weight, and in its proxy ports, which a new region extends. */
     public Catalog addNodes(List<NodeSpec> addedNodes) {
         Map<String, NodeSpec> nodes = new LinkedHashMap<>();
         topology.nodes().forEach(node -> nodes.put(node.name(), node));
         for (NodeSpec node : addedNodes) {
             NodeSpec previous = nodes.put(node.name(), node);
-            if (previous != null && !previous.withProxyPorts(node.proxyPorts()).equals(node)) {
+            if (previous != null
+                    && !previous.withProxyPorts(node.proxyPorts())
+                            .withWeight(node.weight())
+                            .equals(node)) {
                 throw ApiException.illegalArgument("node [" + node.name() + "] exists with another region, roles or "
                         + "address; add the new node under another name, or drain and remove the old one first");
             }

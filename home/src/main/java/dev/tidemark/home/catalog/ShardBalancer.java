@@ -13,9 +13,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -24,34 +27,65 @@ import java.util.Set;
  * plan needs no state but the catalog and the report, so a new leader continues it.
  */
 final class ShardBalancer {
+    private static final int MIN_MOVE_COUNT = 2;
+    private static final int MAX_INCOMING_COPY_COUNT = 2;
+
     private record Copy(String node, ShardId shard) {}
 
     /** The mutable placement of one generation in the region. */
-    private record Placement(List<ShardId> shards, List<List<String>> nodesByShard, int copyCount) {
-        long countCopies(String node) {
-            return nodesByShard.stream().filter(nodes -> nodes.contains(node)).count();
+    private record Placement(
+            List<ShardId> shards,
+            List<List<String>> nodesByShard,
+            int copyCount,
+            CopyQuotas quotas,
+            Map<String, Integer> copyCounts) {
+        List<String> getNodes(ShardId shard) {
+            return nodesByShard.get(shard.shardNumber());
+        }
+
+        /** Returns -1, 0 or 1 if the node, with {@code addedCount} more copies, is below, within or above its quota. */
+        int compareWithQuota(String node, int addedCount) {
+            int count = copyCounts.getOrDefault(node, 0) + addedCount;
+            return count < quotas.getMinimum(node) ? -1 : (count > quotas.getMaximum(node) ? 1 : 0);
+        }
+
+        /** Returns how one more copy changes the node's distance from its quota: -1, 0 or 1. */
+        int getAdditionCost(String node) {
+            return compareWithQuota(node, 0) < 0 ? -1 : compareWithQuota(node, 1);
+        }
+
+        /** Returns how one copy less changes the node's distance from its quota: -1, 0 or 1. */
+        int getRemovalCost(String node) {
+            return compareWithQuota(node, 0) > 0 ? -1 : -compareWithQuota(node, -1);
         }
     }
 
     private final CatalogEditor editor;
     private final RegionStatus status;
-    private final List<String> activeNodes;
-    private final Set<String> liveNodes;
+    private final Set<String> activeNodes;
+
+    /** The active nodes that are up. */
+    private final Set<String> targets;
+
     private final Map<Copy, ReplicaStatus> reports = new HashMap<>();
     private final Map<Long, Placement> placementsByBeginSeqNo = new LinkedHashMap<>();
-    private final Map<String, Integer> copyCounts = new HashMap<>();
+    private final NodeLoads loads;
+    private final Map<String, Integer> incomingCounts = new HashMap<>();
     private boolean rebuilding;
     private int remainingMoveCount;
 
+    /** With a {@code maxMoveCount} of 0, the region copies one replica at a time for each node that can be a source. */
     ShardBalancer(CatalogEditor editor, RegionStatus status, int maxMoveCount) {
         this.editor = editor;
         this.status = status;
-        activeNodes = editor.catalog().topology().listActiveNodes(status.region(), Role.INDEX);
-        liveNodes = status.replicas().keySet();
-        remainingMoveCount = maxMoveCount;
+        activeNodes = new LinkedHashSet<>(editor.catalog().topology().listActiveNodes(status.region(), Role.INDEX));
+        targets = new LinkedHashSet<>(activeNodes);
+        targets.retainAll(status.replicas().keySet());
+        loads = new NodeLoads(editor.catalog().topology(), status.region());
         status.replicas()
                 .forEach((node, replicas) ->
                         replicas.forEach(replica -> reports.put(new Copy(node, replica.shard()), replica)));
+        remainingMoveCount = maxMoveCount > 0 ? maxMoveCount : Math.max(MIN_MOVE_COUNT, countSourceNodes());
         for (IndexMetadata index : editor.catalog().indexes()) {
             List<Generation> generations = listGenerations(index, status.region());
             rebuilding |= generations.size() > 1;
@@ -74,7 +108,8 @@ final class ShardBalancer {
     /** Drains and replica counts come first. Balancing waits for a rebuild, whose cutover changes the loads. */
     Catalog planChanges() {
         for (Placement placement : placementsByBeginSeqNo.values()) {
-            placement.shards().forEach(shard -> repairShard(placement, shard));
+            placement.shards().forEach(shard -> dropSurplusCopies(placement, shard));
+            addMissingCopies(placement);
         }
         if (!rebuilding) {
             placementsByBeginSeqNo.values().forEach(this::balanceCopies);
@@ -89,86 +124,159 @@ final class ShardBalancer {
         });
     }
 
+    private int countSourceNodes() {
+        return (int) reports.keySet().stream()
+                .filter(copy -> isCurrent(copy.node(), copy.shard()))
+                .map(Copy::node)
+                .distinct()
+                .count();
+    }
+
     private void addPlacement(IndexMetadata index, Generation generation) {
         List<ShardId> shards = index.listShards(generation);
+        int copyCount = countCopies(editor, status.region(), generation.layout(), activeNodes.size());
+        int movableCount = shards.size() * copyCount;
         List<List<String>> nodesByShard = new ArrayList<>();
+        Map<String, Integer> copyCounts = new HashMap<>();
         for (ShardId shard : shards) {
             List<String> nodes = generation.listReplicaNodes(status.region(), shard.shardNumber());
             nodesByShard.add(new ArrayList<>(nodes));
             for (String node : nodes) {
                 copyCounts.merge(node, 1, Integer::sum);
-                remainingMoveCount -= isRecovering(node, shard) ? 1 : 0;
+                loads.addCopies(node, 1);
+                if (isRecovering(node, shard)) {
+                    countIncomingCopy(node);
+                }
+                // A node that is down keeps its copies: it is expected back unless it is drained.
+                movableCount -= activeNodes.contains(node) && !targets.contains(node) ? 1 : 0;
             }
         }
-        int copyCount = countCopies(editor, status.region(), generation.layout(), activeNodes.size());
-        placementsByBeginSeqNo.put(generation.beginSeqNo(), new Placement(shards, nodesByShard, copyCount));
+        CopyQuotas quotas = new CopyQuotas(targets, loads, shards.size(), Math.max(0, movableCount));
+        placementsByBeginSeqNo.put(
+                generation.beginSeqNo(), new Placement(shards, nodesByShard, copyCount, quotas, copyCounts));
     }
 
-    private void repairShard(Placement placement, ShardId shard) {
-        List<String> nodes = placement.nodesByShard().get(shard.shardNumber());
-        Comparator<String> byDispensability = Comparator.<String, Boolean>comparing(node -> !activeNodes.contains(node))
-                .thenComparing(node -> !isCurrent(node, shard))
-                .thenComparing(compareLoads(placement));
-        while (nodes.size() > placement.copyCount()) {
-            String dropped = Collections.max(nodes, byDispensability);
-            nodes.remove(dropped);
-            copyCounts.merge(dropped, -1, Integer::sum);
+    private void dropSurplusCopies(Placement placement, ShardId shard) {
+        Comparator<String> dispensableFirst = Comparator.<String, Boolean>comparing(activeNodes::contains)
+                .thenComparing(node -> isCurrent(node, shard))
+                .thenComparing(orderSources(placement));
+        while (placement.getNodes(shard).size() > placement.copyCount()) {
+            removeCopy(placement, shard, Collections.min(placement.getNodes(shard), dispensableFirst));
         }
-        Optional<String> drainingNode =
-                nodes.stream().filter(node -> !activeNodes.contains(node)).findFirst();
-        if ((drainingNode.isEmpty() && nodes.size() == placement.copyCount()) || !canMove(shard, nodes)) {
-            return;
+    }
+
+    /** Also replaces the copies on draining nodes. The shards with the fewest copies come first, so all grow alike. */
+    private void addMissingCopies(Placement placement) {
+        Queue<ShardId> shards = new PriorityQueue<>(Comparator.<ShardId>comparingInt(
+                        shard -> placement.getNodes(shard).size())
+                .thenComparingInt(ShardId::shardNumber));
+        shards.addAll(placement.shards());
+        while (remainingMoveCount > 0 && !shards.isEmpty()) {
+            ShardId shard = shards.remove();
+            List<String> nodes = placement.getNodes(shard);
+            Optional<String> drainingNode =
+                    nodes.stream().filter(node -> !activeNodes.contains(node)).findFirst();
+            boolean due = drainingNode.isPresent()
+                    ? countRecovering(placement, shard) == 0
+                    : nodes.size() < placement.copyCount() && hasIdleSource(placement, shard);
+            if (due) {
+                findTarget(placement, nodes).ifPresent(target -> {
+                    drainingNode.ifPresent(node -> removeCopy(placement, shard, node));
+                    addCopy(placement, shard, target);
+                    shards.add(shard);
+                });
+            }
         }
-        listTargets().stream()
-                .filter(node -> !nodes.contains(node))
-                .min(compareLoads(placement))
-                .ifPresent(target -> moveCopy(nodes, drainingNode, target));
+    }
+
+    /** Waits for a busy node rather than exceed the quota of another. */
+    private Optional<String> findTarget(Placement placement, List<String> holders) {
+        return targets.stream()
+                .filter(node -> !holders.contains(node))
+                .min(Comparator.comparingInt(placement::getAdditionCost)
+                        .thenComparing(this::isBusy)
+                        .thenComparing(orderTargets(placement)))
+                .filter(node -> !isBusy(node));
+    }
+
+    private void balanceCopies(Placement placement) {
+        boolean moved = true;
+        while (moved && remainingMoveCount > 0) {
+            List<String> idleTargets = targets.stream()
+                    .filter(node -> !isBusy(node))
+                    .sorted(orderTargets(placement))
+                    .toList();
+            moved = targets.stream()
+                    .sorted(orderSources(placement))
+                    .anyMatch(source -> tryMove(placement, source, idleTargets));
+        }
     }
 
     /**
-     * Each move lowers the spread of the generation's copies, or keeps it and lowers that of all copies, so the moves
-     * end. A node that is down keeps its copies: it is expected back unless it is drained.
+     * Each move brings the generation closer to its quotas, or keeps its distance and lowers the higher load of the two
+     * nodes, so the moves end.
      */
-    private void balanceCopies(Placement placement) {
-        List<String> targets = listTargets();
-        while (!targets.isEmpty() && remainingMoveCount > 0) {
-            String source = Collections.max(targets, compareLoads(placement));
-            String target = Collections.min(targets, compareLoads(placement));
-            long surplus = placement.countCopies(source) - placement.countCopies(target);
-            if (surplus == 0 || (surplus == 1 && getCopyCount(source) - getCopyCount(target) < 2)) {
-                return;
+    private boolean tryMove(Placement placement, String source, List<String> orderedTargets) {
+        for (String target : orderedTargets) {
+            int cost = placement.getRemovalCost(source) + placement.getAdditionCost(target);
+            if (cost > 0 || (cost == 0 && loads.getLoadWithOneMore(target) >= loads.getLoad(source))) {
+                return false;
             }
-            Optional<List<String>> movable = placement.shards().stream()
-                    .filter(shard -> canMove(shard, placement.nodesByShard().get(shard.shardNumber())))
-                    .map(shard -> placement.nodesByShard().get(shard.shardNumber()))
-                    .filter(nodes -> nodes.contains(source) && !nodes.contains(target))
-                    .findFirst();
-            if (movable.isEmpty()) {
-                return;
+            for (ShardId shard : placement.shards()) {
+                List<String> nodes = placement.getNodes(shard);
+                if (nodes.size() == placement.copyCount()
+                        && nodes.contains(source)
+                        && !nodes.contains(target)
+                        && countRecovering(placement, shard) == 0) {
+                    removeCopy(placement, shard, source);
+                    addCopy(placement, shard, target);
+                    return true;
+                }
             }
-            moveCopy(movable.get(), Optional.of(source), target);
         }
+        return false;
     }
 
-    private void moveCopy(List<String> nodes, Optional<String> source, String target) {
-        source.ifPresent(node -> {
-            nodes.remove(node);
-            copyCounts.merge(node, -1, Integer::sum);
-        });
-        nodes.add(target);
-        copyCounts.merge(target, 1, Integer::sum);
+    private void removeCopy(Placement placement, ShardId shard, String node) {
+        placement.getNodes(shard).remove(node);
+        placement.copyCounts().merge(node, -1, Integer::sum);
+        loads.addCopies(node, -1);
+    }
+
+    private void addCopy(Placement placement, ShardId shard, String node) {
+        placement.getNodes(shard).add(node);
+        placement.copyCounts().merge(node, 1, Integer::sum);
+        loads.addCopies(node, 1);
+        countIncomingCopy(node);
+    }
+
+    private void countIncomingCopy(String node) {
+        incomingCounts.merge(node, 1, Integer::sum);
         remainingMoveCount--;
     }
 
-    private boolean canMove(ShardId shard, List<String> nodes) {
-        return remainingMoveCount > 0 && nodes.stream().noneMatch(node -> isRecovering(node, shard));
+    private boolean isBusy(String node) {
+        return incomingCounts.getOrDefault(node, 0) >= MAX_INCOMING_COPY_COUNT;
+    }
+
+    /** Each current copy feeds one new one, so the copies of a shard double in each round. */
+    private boolean hasIdleSource(Placement placement, ShardId shard) {
+        long currentCount = placement.getNodes(shard).stream()
+                .filter(node -> isCurrent(node, shard))
+                .count();
+        return countRecovering(placement, shard) < Math.max(1, currentCount);
+    }
+
+    private long countRecovering(Placement placement, ShardId shard) {
+        return placement.getNodes(shard).stream()
+                .filter(node -> isRecovering(node, shard))
+                .count();
     }
 
     /** A copy that has failed, or whose node is down or draining, must not block the moves that replace it. */
     private boolean isRecovering(String node, ShardId shard) {
         ReplicaStatus report = reports.get(new Copy(node, shard));
-        return liveNodes.contains(node)
-                && activeNodes.contains(node)
+        return targets.contains(node)
                 && !isCurrent(node, shard)
                 && (report == null || report.state() != ReplicaStatus.State.FAILED);
     }
@@ -180,15 +288,11 @@ final class ShardBalancer {
                 && report.getNewestHeldSeqNo() >= status.point().seqNo();
     }
 
-    private List<String> listTargets() {
-        return activeNodes.stream().filter(liveNodes::contains).toList();
+    private Comparator<String> orderSources(Placement placement) {
+        return Comparator.comparingInt(placement::getRemovalCost).thenComparingDouble(node -> -loads.getLoad(node));
     }
 
-    private Comparator<String> compareLoads(Placement placement) {
-        return Comparator.comparingLong(placement::countCopies).thenComparingInt(this::getCopyCount);
-    }
-
-    private int getCopyCount(String node) {
-        return copyCounts.getOrDefault(node, 0);
+    private Comparator<String> orderTargets(Placement placement) {
+        return Comparator.comparingInt(placement::getAdditionCost).thenComparingDouble(loads::getLoadWithOneMore);
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Role;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Assigns the replicas of a new generation to index nodes. */
 final class ShardPlacement {
@@ -19,31 +19,59 @@ final class ShardPlacement {
 
     /**
      * Returns the nodes by region and shard number. A shard's copies are on distinct nodes, so they are capped at the
-     * node count. The replica counts of two nodes of a region differ by at most one, and the surplus goes to the nodes
-     * that hold the fewest replicas in {@code catalog}.
+     * node count. Each node gets its {@link CopyQuotas quota}, which is rounded up for the nodes that are least loaded in
+     * {@code catalog}.
      */
     static Map<String, List<List<String>>> placeShards(
             Catalog catalog, Layout layout, Map<String, Integer> replicaCountsByRegion) {
         Map<String, List<List<String>>> placement = new LinkedHashMap<>();
         for (String region : catalog.topology().listRegions()) {
-            Map<String, Integer> replicaCounts = countReplicas(catalog, region);
-            List<String> nodes = catalog.topology().listActiveNodes(region, Role.INDEX).stream()
-                    .sorted(Comparator.comparingInt(node -> replicaCounts.getOrDefault(node, 0)))
-                    .toList();
-            int copyCount = 1 + replicaCountsByRegion.getOrDefault(region, layout.replicaCount());
-            placement.put(region, distributeCopies(nodes, layout.shardCount(), Math.min(copyCount, nodes.size())));
+            NodeLoads loads = new NodeLoads(catalog.topology(), region);
+            for (IndexMetadata index : catalog.indexes()) {
+                index.getTargetGeneration()
+                        .placement()
+                        .getOrDefault(region, List.of())
+                        .forEach(nodes -> nodes.forEach(node -> loads.addCopies(node, 1)));
+            }
+            List<String> nodes = catalog.topology().listActiveNodes(region, Role.INDEX);
+            int copyCount =
+                    Math.min(1 + replicaCountsByRegion.getOrDefault(region, layout.replicaCount()), nodes.size());
+            Map<String, Integer> copyCounts = allocateCopies(nodes, loads, layout.shardCount(), copyCount);
+            placement.put(region, distributeCopies(copyCounts, layout.shardCount(), copyCount));
         }
         return placement;
     }
 
-    private static List<List<String>> distributeCopies(List<String> nodes, int shardCount, int copyCount) {
+    private static Map<String, Integer> allocateCopies(
+            List<String> nodes, NodeLoads loads, int shardCount, int copyCount) {
+        int remainingCount = shardCount * copyCount;
+        CopyQuotas quotas = new CopyQuotas(nodes, loads, shardCount, remainingCount);
+        for (String node : nodes) {
+            loads.addCopies(node, quotas.getMinimum(node));
+            remainingCount -= quotas.getMinimum(node);
+        }
+        Map<String, Integer> copyCounts = new LinkedHashMap<>();
+        for (String node : nodes.stream()
+                .sorted(Comparator.comparingDouble(loads::getLoadWithOneMore))
+                .toList()) {
+            copyCounts.put(node, remainingCount > 0 ? quotas.getMaximum(node) : quotas.getMinimum(node));
+            remainingCount -= quotas.getMaximum(node) - quotas.getMinimum(node);
+        }
+        return copyCounts;
+    }
+
+    /** Each shard takes the nodes with the most copies remaining, so that no node is left with two for one shard. */
+    private static List<List<String>> distributeCopies(
+            Map<String, Integer> remainingCounts, int shardCount, int copyCount) {
         List<List<String>> shards = new ArrayList<>();
         Map<String, Integer> firstCopyCounts = new HashMap<>();
         for (int shardNumber = 0; shardNumber < shardCount; shardNumber++) {
-            List<String> copies = new ArrayList<>();
-            for (int copy = 0; copy < copyCount; copy++) {
-                copies.add(nodes.get((shardNumber * copyCount + copy) % nodes.size()));
-            }
+            List<String> copies = remainingCounts.entrySet().stream()
+                    .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                    .limit(copyCount)
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            copies.forEach(node -> remainingCounts.merge(node, -1, Integer::sum));
             if (!copies.isEmpty()) {
                 // The first copy runs the shard's backfills, so first copies are spread too.
                 String first =
@@ -54,16 +82,5 @@ final class ShardPlacement {
             shards.add(List.copyOf(copies));
         }
         return List.copyOf(shards);
-    }
-
-    private static Map<String, Integer> countReplicas(Catalog catalog, String region) {
-        Map<String, Integer> replicaCounts = new HashMap<>();
-        for (IndexMetadata index : catalog.indexes()) {
-            Generation generation = index.getTargetGeneration();
-            for (List<String> nodes : generation.placement().getOrDefault(region, List.of())) {
-                nodes.forEach(node -> replicaCounts.merge(node, 1, Integer::sum));
-            }
-        }
-        return replicaCounts;
     }
 }

@@ -25,8 +25,8 @@ final class CatchUpLimit {
     private final double startBacklogAge;
     private final double minDrainRatio;
 
- /** Home always admits this rate, so no limit helps a copy that is slower. */
- private final double minimumRate;
+    /** Home always admits this rate, so no limit helps a copy that is slower. */
+    private final double minimumRate;
 
     /** The write rate at which the limit started, or 0 while there is no limit. */
     private double originalRate;
@@ -35,13 +35,13 @@ final class CatchUpLimit {
     private double limit = Double.POSITIVE_INFINITY;
 
     private CatchUpLimit(double startBacklogAge, double minDrainRatio, double minimumRate) {
- this.minimumRate = minimumRate;
+        this.minimumRate = minimumRate;
         this.startBacklogAge = startBacklogAge;
         this.minDrainRatio = minDrainRatio;
     }
 
     static CatchUpLimit createForRegion(double minimumRate) {
- return new CatchUpLimit(END_BACKLOG_AGE, 0, minimumRate);
+        return new CatchUpLimit(END_BACKLOG_AGE, 0, minimumRate);
     }
 
     /**
@@ -49,7 +49,7 @@ final class CatchUpLimit {
      * time to fail over to it. At less than half of the write rate, it counts as failed.
      */
     static CatchUpLimit createForSecondCopy(double minimumRate) {
- return new CatchUpLimit(60, 0.5, minimumRate);
+        return new CatchUpLimit(60, 0.5, minimumRate);
     }
 
     double getLimit() {

@@ -17,7 +17,7 @@ public final class FlowControl {
     private static final int BYTES_PER_WRITE = 1024;
     private static final double BURST_SECONDS = 0.1;
     private static final double AVERAGING_SECONDS = 2;
-    
+
     private static final Duration INITIAL_RATE_WINDOW = Duration.ofSeconds(5);
     private static final Duration MIN_ADMISSION_DELAY = Duration.ofMillis(1);
     private static final Duration MAX_ADMISSION_DELAY = Duration.ofMillis(20);
@@ -62,9 +62,7 @@ public final class FlowControl {
     public void updateRegion(String region, long receivedSeqNo, long appliedSeqNo, long secondCopySeqNo) {
         regionLimits
                 .computeIfAbsent(
-                        region,
-                        _ -> new RegionRateLimit(
-                                tickInterval, silenceTimeout, minimumRate, initialRate))
+                        region, _ -> new RegionRateLimit(tickInterval, silenceTimeout, minimumRate, initialRate))
                 .updateProgress(
                         measureProgress(receivedSeqNo, appliedSeqNo), measureProgress(receivedSeqNo, secondCopySeqNo));
         refillBudget();

@@ -29,13 +29,12 @@ final class RegionRateLimit {
     private static final double MIN_STALL_TIME = 0.6;
     private static final double STALLED_RATE_RATIO = 1.25;
 
-/** An overloaded replica advances in large steps, so a gap within this time after a standing queue is no stall. */
-private static final double MIN_UNSATURATED_TIME = 2;
+    /** An overloaded replica advances in large steps, so a gap within this time after a standing queue is no stall. */
+    private static final double MIN_UNSATURATED_TIME = 2;
 
     /** After this long without progress, a live region counts as recovering. */
     private static final double MAX_STALL_TIME = 10;
 
-    
     private static final double UNMEASURED_CAPACITY_RATIO = 2.5;
 
     private static final double RECOVERED_BACKLOG_AGE = 1;
@@ -58,20 +57,15 @@ private static final double MIN_UNSATURATED_TIME = 2;
     private final double minimumCapacity;
     private double capacity;
 
-    
-
     private double lastAdvanceTime;
     private double lastSaturatedTime = Double.NEGATIVE_INFINITY;
 
-/** The time of the last advance at which the region was keeping up, and its drain rate then. */
-private double steadyTime;
+    /** The time of the last advance at which the region was keeping up, and its drain rate then. */
+    private double steadyTime;
 
-private double steadyRate;
+    private double steadyRate;
 
-
-    
-
-/** Until this time, the samples contain a stall. */
+    /** Until this time, the samples contain a stall. */
     private double stallExpiryTime;
 
     private double linkDelay = MAX_LINK_DELAY;
@@ -85,9 +79,9 @@ private double steadyRate;
         this.tickInterval = tickInterval;
         this.silenceTimeout = silenceTimeout;
         this.minimumRate = minimumRate;
- this.minimumCapacity = UNMEASURED_CAPACITY_RATIO * minimumRate;
- secondCopyLimit = CatchUpLimit.createForSecondCopy(minimumRate);
- catchUpLimit = CatchUpLimit.createForRegion(minimumRate);
+        this.minimumCapacity = UNMEASURED_CAPACITY_RATIO * minimumRate;
+        secondCopyLimit = CatchUpLimit.createForSecondCopy(minimumRate);
+        catchUpLimit = CatchUpLimit.createForRegion(minimumRate);
         this.capacity = Math.max(minimumCapacity, initialCapacity);
     }
 
@@ -107,7 +101,6 @@ private double steadyRate;
                 || progress.backlogCost() == 0
                 || progress.drainedCost() > samples.getLast().drainedCost()) {
             lastAdvanceTime = progress.time();
-            
         }
         updateRecovering(progress, elapsed);
         linkDelay = Math.min(
@@ -137,15 +130,13 @@ private double steadyRate;
                         || progress.backlogAge() - samples.getLast().backlogAge() > elapsed + RECOVERED_BACKLOG_AGE;
         boolean wasRecovering = recovering;
         boolean stopped = progress.time() - lastAdvanceTime > MAX_STALL_TIME;
- recovering = (recovering || restarted || stopped) && progress.backlogAge() >= RECOVERED_BACKLOG_AGE;
+        recovering = (recovering || restarted || stopped) && progress.backlogAge() >= RECOVERED_BACKLOG_AGE;
         if (restarted || recovering != wasRecovering) {
             samples.clear();
             catchUpLimit = CatchUpLimit.createForRegion(minimumRate);
             limit = Double.POSITIVE_INFINITY;
         }
     }
-
-    
 
     private void updateLiveLimit(Progress progress, double drainRate, double elapsed) {
         double baseDelay = linkDelay + tickInterval;
@@ -161,7 +152,7 @@ private double steadyRate;
             capacity += (minimumCapacity - capacity) * elapsed / CAPACITY_DECAY_TIME;
             capacity = Math.max(capacity, drainRate);
         }
-        
+
         double window = capacity * (baseDelay + TARGET_QUEUEING_DELAY);
         limit = Math.max(
                 capacity + (window - progress.backlogCost()) / CORRECTION_TIME,

@@ -28,8 +28,6 @@ final class RegionMonitor {
 
     private record Report(RegionStatus status, long nanoTime) {}
 
-    
-
     private final EventLoop loop;
     private final long startNanos;
     private final Duration recentReportAge;
@@ -110,9 +108,15 @@ final class RegionMonitor {
                             .filter(replica -> replica.state() == ReplicaStatus.State.FOLLOWING
                                     && replica.appliedSeqNo() > 0
                                     && servingShards.contains(replica.shard()))
-                            .forEach(replica -> positions.computeIfAbsent(replica.shard(), _ -> new HashMap<>()).merge(node, replica.appliedSeqNo(), Math::max)));
+                            .forEach(replica -> positions
+                                    .computeIfAbsent(replica.shard(), _ -> new HashMap<>())
+                                    .merge(node, replica.appliedSeqNo(), Math::max)));
         }
-        return positions.values().stream().flatMap(byNode -> byNode.values().stream().sorted(Comparator.reverseOrder()).limit(2)).reduce(Long.MAX_VALUE, Math::min);
+        return positions.values().stream()
+                .flatMap(byNode -> byNode.values().stream()
+                        .sorted(Comparator.reverseOrder())
+                        .limit(2))
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     RegionReplication describeRegion(String region, Catalog catalog) {

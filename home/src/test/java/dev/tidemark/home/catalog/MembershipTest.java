@@ -1,6 +1,8 @@
 package dev.tidemark.home.catalog;
 
 import static dev.tidemark.home.TestTopology.TOPOLOGY;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,18 +26,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 
 /** The operator's changes, and the steps that follow from the reports of region {@code eu}. */
 class MembershipTest {
-    private static final int MAX_MOVE_COUNT = 2;
 
     private record Copy(String node, ShardId shard) {}
 
     private Catalog catalog = Catalog.createEmpty(TOPOLOGY);
+    private int maxMoveCount = 2;
     private final Set<String> downNodes = new HashSet<>();
     private final Set<Copy> currentCopies = new HashSet<>();
 
@@ -73,6 +77,55 @@ class MembershipTest {
                     .isBetween(total / nodes.size(), Math.ceilDiv(total, nodes.size()));
         }
         assertThat(catalog.topology().getState("eu-1")).isEqualTo(NodeState.DRAINED);
+    }
+
+    @Property(tries = 200)
+    void placesCopiesInProportionToTheWeights(
+            @ForAll @IntRange(min = 1, max = 12) int shardCount,
+            @ForAll @IntRange(max = 3) int replicaCount,
+            @ForAll @Size(min = 1, max = 6) List<@IntRange(min = 1, max = 400) Integer> weights) {
+        catalog = Catalog.createEmpty(TOPOLOGY);
+        createIndex("moved", shardCount, replicaCount);
+        for (int i = 0; i < weights.size(); i++) {
+            NodeSpec node = createNode("new-" + i, "eu", Role.INDEX).withWeight(weights.get(i));
+            change(editor -> editor.addNodes(List.of(node)));
+        }
+        reconcileFully();
+        assertWithinQuotas("moved", shardCount, replicaCount + 1);
+
+        createIndex("created", shardCount, replicaCount);
+        assertWithinQuotas("created", shardCount, replicaCount + 1);
+        reconcileFully();
+    }
+
+    @Test
+    void movesCopiesWhenAWeightChangesAndSpreadsSmallIndexes() {
+        createIndex("items", 6, 1);
+        NodeSpec node = TOPOLOGY.getNode("eu-1").withWeight(40);
+        change(editor -> editor.addNodes(List.of(node)));
+        reconcileFully();
+        assertThat(countCopiesByNode()).isEqualTo(Map.of("eu-1", 2L, "eu-2", 5L, "eu-3", 5L));
+
+        IntStream.range(0, 12).forEach(i -> createIndex("small-" + i, 1, 0));
+        assertThat(reconcileOnce()).isFalse();
+        assertThat(countCopiesByNode()).isEqualTo(Map.of("eu-1", 4L, "eu-2", 10L, "eu-3", 10L));
+    }
+
+    @Test
+    void copiesFromEveryNodeThatHasFinishedWhenARegionGrows() {
+        maxMoveCount = 0;
+        createIndex("items", 6, 1);
+        IntStream.range(0, 27).forEach(i -> addNode("new-" + i, "eu", Role.INDEX));
+        change(editor -> editor.setReplicaCount("items", 14));
+
+        List<Integer> roundSizes = new ArrayList<>();
+        while (reconcileOnce()) {
+            assertThat(reconcileOnce()).isFalse();
+            roundSizes.add(listPendingCopies().size());
+            completeCopies();
+        }
+        assertThat(roundSizes).startsWith(3, 6, 12, 24, 30).hasSizeLessThanOrEqualTo(7);
+        assertThat(countCopiesByNode().values()).hasSize(30).containsOnly(3L);
     }
 
     @Test
@@ -187,11 +240,14 @@ class MembershipTest {
             while (reconcileOnce()) {
                 changed = true;
             }
-            List<Copy> pending = listCopies().stream()
-                    .filter(copy -> !currentCopies.contains(copy))
-                    .toList();
-            assertThat(pending).hasSizeLessThanOrEqualTo(MAX_MOVE_COUNT);
-            assertThat(pending).extracting(Copy::shard).doesNotHaveDuplicates();
+            List<Copy> pending = listPendingCopies();
+            assertThat(pending).hasSizeLessThanOrEqualTo(maxMoveCount);
+            pending.stream()
+                    .collect(groupingBy(Copy::shard, counting()))
+                    .forEach((shard, count) -> assertThat(count)
+                            .isLessThanOrEqualTo(currentCopies.stream()
+                                    .filter(copy -> copy.shard().equals(shard))
+                                    .count()));
             completeCopies();
             if (!changed) {
                 return;
@@ -214,7 +270,7 @@ class MembershipTest {
         RegionStatus status =
                 new RegionStatus("eu", "eu-3", point, 0L, Map.of(), link, replicas, List.copyOf(downNodes));
         long previousSeqNo = catalog.seqNo();
-        catalog = new RegionReconciler(createEditor(), status).planStep(MAX_MOVE_COUNT);
+        catalog = new RegionReconciler(createEditor(), status).planStep(maxMoveCount);
         return catalog.seqNo() != previousSeqNo;
     }
 
@@ -229,6 +285,32 @@ class MembershipTest {
             }
         }
         return copies;
+    }
+
+    private List<Copy> listPendingCopies() {
+        return listCopies().stream()
+                .filter(copy -> !currentCopies.contains(copy))
+                .toList();
+    }
+
+    private Map<String, Long> countCopiesByNode() {
+        return listCopies().stream().collect(groupingBy(Copy::node, counting()));
+    }
+
+    private void assertWithinQuotas(String index, int shardCount, int copyCount) {
+        List<List<String>> shards =
+                catalog.getIndex(index).getTargetGeneration().placement().get("eu");
+        assertThat(shards)
+                .allSatisfy(copies -> assertThat(copies).hasSize(copyCount).doesNotHaveDuplicates());
+        List<String> nodes = catalog.topology().listActiveNodes("eu", Role.INDEX);
+        CopyQuotas quotas =
+                new CopyQuotas(nodes, new NodeLoads(catalog.topology(), "eu"), shardCount, shardCount * copyCount);
+        for (String node : nodes) {
+            assertThat((int) shards.stream()
+                            .filter(copies -> copies.contains(node))
+                            .count())
+                    .isBetween(quotas.getMinimum(node), quotas.getMaximum(node));
+        }
     }
 
     private void completeCopies() {

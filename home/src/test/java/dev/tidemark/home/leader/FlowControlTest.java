@@ -1,6 +1,5 @@
 package dev.tidemark.home.leader;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rates are a tenth of the production defaults, {@code write.min_rate} included. */
 class FlowControlTest {
@@ -81,7 +81,7 @@ class FlowControlTest {
 
     @Test
     void refusesOnlyTheTailOfRequestThatOutlastsQueueTimeout() {
- regionCapacity = 100;
+        regionCapacity = 100;
         runLoad(0, 1);
         sendWrites(Collections.nCopies(10_000, createIndexWrite("a", "{}")), () -> {});
         runLoad(0, 20);
@@ -159,14 +159,15 @@ class FlowControlTest {
     void recoversSoonAfterRegionHasBeenVerySlow() {
         regionCapacity = 6_000;
         runLoad(3_000, 20);
-        regionCapacity = 300; runLoad(3_000, 7);
+        regionCapacity = 300;
+        runLoad(3_000, 7);
         regionCapacity = 6_000;
-runLoad(3_000, 2);
-maxLatencyMs = 0;
-runLoad(3_000, 2);
+        runLoad(3_000, 2);
+        maxLatencyMs = 0;
+        runLoad(3_000, 2);
 
-assertThat(maxLatencyMs).isLessThan(100);
-assertThat(getLagMs()).isLessThan(1_000);
+        assertThat(maxLatencyMs).isLessThan(100);
+        assertThat(getLagMs()).isLessThan(1_000);
     }
 
     @ParameterizedTest
@@ -237,7 +238,7 @@ assertThat(getLagMs()).isLessThan(1_000);
             advanceRegion();
             maxLagMs = Math.max(maxLagMs, getLagMs());
             reportedSeqNo = step % progressStepCount == 0 ? appliedTickSeqNo : reportedSeqNo;
- if (connected && step % 7 == 0) {
+            if (connected && step % 7 == 0) {
                 RegionReport report = createReport();
                 home.simulation.schedule(oneWayNanos, () -> home.send(report));
             }
