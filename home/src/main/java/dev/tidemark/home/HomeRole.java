@@ -157,7 +157,8 @@ public final class HomeRole implements AutoCloseable {
                             context.settings(),
                             sequencerLoop,
                             workers,
-                            workerCount),
+                            workerCount,
+                            context.metrics()),
                     applied);
         }
 

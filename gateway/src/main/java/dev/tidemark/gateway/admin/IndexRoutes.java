@@ -3,7 +3,6 @@ package dev.tidemark.gateway.admin;
 import static dev.tidemark.gateway.admin.HomeCalls.TIMEOUT_PARAMETERS;
 import static dev.tidemark.gateway.region.ReadProtocol.FRESHNESS_PARAMETERS;
 
-import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -21,6 +20,7 @@ import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.DeleteIndexRequest;
+import dev.tidemark.home.api.RefreshRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -155,7 +155,7 @@ public final class IndexRoutes {
     private CompletableFuture<RestResponse> refreshIndexes(RestRequest request) {
         String indexName = request.findIndexName();
         Duration timeout = home.getTimeout(request);
-        return home.callIdempotent(request, new CommitProbe())
+        return home.callIdempotent(request, new RefreshRequest())
                 .thenCompose(commit -> request.cancelOnDisconnect(
                         waiter.awaitWatermark(commit.seqNo(), commit.history().getLastEpochId(), timeout)))
                 .thenApply(point -> {

@@ -5,7 +5,6 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteResult;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,17 +26,21 @@ final class BulkExecution {
     private final List<WriteItem> items;
     private final WriteForwarder forwarder;
     private final Executor workers;
-    private final Duration timeout;
+    private final WriteOptions options;
     private final List<WriteResult> results;
     private boolean stopped;
 
     BulkExecution(
-            RestRequest request, List<WriteItem> items, WriteForwarder forwarder, Executor workers, Duration timeout) {
+            RestRequest request,
+            List<WriteItem> items,
+            WriteForwarder forwarder,
+            Executor workers,
+            WriteOptions options) {
         this.request = request;
         this.items = items;
         this.forwarder = forwarder;
         this.workers = workers;
-        this.timeout = timeout;
+        this.options = options;
         this.results = new ArrayList<>(items.size());
     }
 
@@ -60,7 +63,7 @@ final class BulkExecution {
             return CompletableFuture.completedFuture(results);
         }
         return forwarder
-                .sendOperations(piece, timeout)
+                .sendOperations(piece, options)
                 .thenComposeAsync(
                         pieceResults -> {
                             addResults(pieceEnd, pieceResults);

@@ -52,8 +52,9 @@ final class WriteForwarder {
         this.defaultTimeout = defaultTimeout;
     }
 
-    CompletableFuture<List<WriteResult>> sendOperations(List<WriteOperation> operations, Duration timeout) {
-        return home.callLeader(Lane.REQUEST, new WriteRequest(operations), false, timeout)
+    CompletableFuture<List<WriteResult>> sendOperations(List<WriteOperation> operations, WriteOptions options) {
+        return home.callLeader(
+                        Lane.REQUEST, new WriteRequest(operations, options.forcesRefresh()), false, options.timeout())
                 .thenApply(this::acceptResponse)
                 .exceptionally(failure ->
                         Collections.nCopies(operations.size(), WriteResult.ofFailure(classifyFailure(failure))));
@@ -78,10 +79,10 @@ final class WriteForwarder {
                 : error.toError();
     }
 
-    /** Sends {@code operation} together with other single writes, unless it has a {@code timeout} of its own. */
-    CompletableFuture<WriteResult> sendOperation(WriteOperation operation, Duration timeout) {
-        if (!timeout.equals(defaultTimeout)) {
-            return sendOperations(List.of(operation), timeout).thenApply(List::getFirst);
+    /** Sends {@code operation} together with other single writes, unless it has a timeout of its own or forces a refresh. */
+    CompletableFuture<WriteResult> sendOperation(WriteOperation operation, WriteOptions options) {
+        if (options.forcesRefresh() || !options.timeout().equals(defaultTimeout)) {
+            return sendOperations(List.of(operation), options).thenApply(List::getFirst);
         }
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
         boolean startsInterval;
@@ -125,10 +126,11 @@ final class WriteForwarder {
     }
 
     private void sendGroup(Group group) {
-        sendOperations(group.operations, defaultTimeout).thenAccept(results -> {
-            for (int i = 0; i < results.size(); i++) {
-                group.results.get(i).complete(results.get(i));
-            }
-        });
+        sendOperations(group.operations, new WriteOptions(WriteOptions.Refresh.FALSE, defaultTimeout))
+                .thenAccept(results -> {
+                    for (int i = 0; i < results.size(); i++) {
+                        group.results.get(i).complete(results.get(i));
+                    }
+                });
     }
 }

@@ -33,22 +33,6 @@ public final class WriteRoutes {
     private final WriteItemBuilder.Limits limits;
     private final Duration defaultTimeout;
 
-    /** The value of the {@code refresh} parameter. Both kinds of refresh wait for the next read point. */
-    private enum Refresh {
-        FALSE,
-        TRUE,
-        WAIT_FOR;
-
-        static Refresh parse(String text) {
-            return switch (text) {
-                case "false" -> FALSE;
-                case "", "true" -> TRUE;
-                case "wait_for" -> WAIT_FOR;
-                default -> throw new IllegalArgumentException("expected [true], [false] or [wait_for]");
-            };
-        }
-    }
-
     public WriteRoutes(RoleContext context, HomeClient home, RegionWaiter waiter, Executor workers) {
         this.defaultTimeout = context.settings().get(GatewaySettings.WRITE_TIMEOUT);
         this.forwarder = new WriteForwarder(home, context.loop(), defaultTimeout);
@@ -85,8 +69,7 @@ public final class WriteRoutes {
 
     private CompletableFuture<RestResponse> executeSingleWrite(
             RestRequest request, WriteOperation.Type type, Set<String> options) {
-        Refresh refresh = request.getParameter("refresh", Refresh::parse, Refresh.FALSE);
-        Duration timeout = request.getDuration("timeout", defaultTimeout);
+        WriteOptions writeOptions = WriteOptions.parseOptions(request, defaultTimeout);
         WriteItemBuilder builder = new WriteItemBuilder(type, request.getIndexName(), request.findPathVariable("{id}"));
         request.getParameters().forEach((name, value) -> {
             if (options.contains(name) && !builder.setOption(name, value)) {
@@ -99,37 +82,40 @@ public final class WriteRoutes {
             throw error.toException();
         }
         return forwarder
-                .sendOperation(item.toOperation(request.getBody()), timeout)
-                .thenCompose(result -> awaitRefresh(request, refresh, timeout, List.of(result)))
+                .sendOperation(item.toOperation(request.getBody()), writeOptions)
+                .thenCompose(result -> awaitRefresh(request, writeOptions, List.of(result)))
                 .thenApply(results ->
-                        WriteResponses.formatSingleResult(item, results.getFirst(), refresh == Refresh.TRUE));
+                        WriteResponses.formatSingleResult(item, results.getFirst(), writeOptions.forcesRefresh()));
     }
 
     private CompletableFuture<RestResponse> executeBulk(RestRequest request) {
         long startNanos = loop.getNanoTime();
-        Refresh refresh = request.getParameter("refresh", Refresh::parse, Refresh.FALSE);
-        Duration timeout = request.getDuration("timeout", defaultTimeout);
+        WriteOptions writeOptions = WriteOptions.parseOptions(request, defaultTimeout);
         List<WriteItem> items = BulkParser.parseItems(
                 request.getRequiredBody(), request.findIndexName(), limits, request::reserveMemory);
-        return new BulkExecution(request, items, forwarder, workers, timeout)
+        return new BulkExecution(request, items, forwarder, workers, writeOptions)
                 .sendRemainingItems()
-                .thenCompose(results -> awaitRefresh(request, refresh, timeout, results))
+                .thenCompose(results -> awaitRefresh(request, writeOptions, results))
                 .thenApplyAsync(
                         results -> WriteResponses.formatBulkResults(
-                                items, results, refresh == Refresh.TRUE, (loop.getNanoTime() - startNanos) / 1_000_000),
-                        refresh == Refresh.FALSE ? Runnable::run : workers);
+                                items,
+                                results,
+                                writeOptions.forcesRefresh(),
+                                (loop.getNanoTime() - startNanos) / 1_000_000),
+                        writeOptions.refresh() == WriteOptions.Refresh.FALSE ? Runnable::run : workers);
     }
 
     /** A write that is saved but not searchable in time gets 504: success would break the promise of a refresh. */
     private CompletableFuture<List<WriteResult>> awaitRefresh(
-            RestRequest request, Refresh refresh, Duration timeout, List<WriteResult> results) {
-        long lastSeqNo = refresh == Refresh.FALSE
+            RestRequest request, WriteOptions writeOptions, List<WriteResult> results) {
+        long lastSeqNo = writeOptions.refresh() == WriteOptions.Refresh.FALSE
                 ? 0
                 : results.stream().mapToLong(WriteResult::seqNo).max().orElse(0);
         if (lastSeqNo == 0) {
             return CompletableFuture.completedFuture(results);
         }
-        return request.cancelOnDisconnect(waiter.awaitWatermark(lastSeqNo, forwarder.getLastEpochId(), timeout))
+        return request.cancelOnDisconnect(
+                        waiter.awaitWatermark(lastSeqNo, forwarder.getLastEpochId(), writeOptions.timeout()))
                 .handle((_, failure) -> failure == null
                         ? results
                         : results.stream()

@@ -1,6 +1,7 @@
 package dev.tidemark.home.consensus;
 
 import java.io.IOException;
+import java.time.Duration;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -25,8 +26,13 @@ final class FollowerAppender extends GrpcLogAppender {
     /** Ratis loses a signal that arrives just before the wait, which would delay an entry to the next heartbeat. */
     private static final long MAX_WAIT_MILLIS = 10;
 
+    /** Under load the next entry carries the commit index sooner than this, which halves the number of requests. */
+    private static final long COMMIT_NOTIFICATION_DELAY_NANOS =
+            Duration.ofMillis(10).toNanos();
+
     private final Observer observer;
     private long sentCommitIndex = -1;
+    private long sentEntriesNanos = System.nanoTime();
 
     FollowerAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower, Observer observer) {
         super(server, state, follower);
@@ -75,7 +81,7 @@ final class FollowerAppender extends GrpcLogAppender {
                 : TermIndex.valueOf(first.getTerm(), first.getIndex() + 1);
     }
 
-    /** Also sends a new commit index at once when no entry carries it, so that followers apply without delay. */
+    /** Also sends a new commit index when no entry has carried it, so that followers do not wait for a heartbeat. */
     @Override
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
@@ -89,7 +95,10 @@ final class FollowerAppender extends GrpcLogAppender {
             }
             throw e;
         }
-        if (request == null
+        if (request != null && request.getEntriesCount() > 0) {
+            sentEntriesNanos = System.nanoTime();
+        } else if (request == null
+                && System.nanoTime() - sentEntriesNanos >= COMMIT_NOTIFICATION_DELAY_NANOS
                 && !hasPendingDataRequests()
                 && !hasAppendEntries()
                 && getRaftLog().getLastCommittedIndex() > sentCommitIndex) {

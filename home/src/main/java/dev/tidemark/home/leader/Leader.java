@@ -79,6 +79,13 @@ final class Leader {
         return proposer.awaitCommit(probeBarrierInterval).thenApply(_ -> position);
     }
 
+    CompletableFuture<CommitPosition> refreshRegions() {
+        proposer.requestTick();
+        // A client waits for this barrier, unlike for that of a relay's probe.
+        var _ = proposer.awaitCommit();
+        return probeCommitPosition();
+    }
+
     void acceptReport(RegionStatus status) {
         Catalog catalog = proposer.getCatalog();
         String region = status.region();

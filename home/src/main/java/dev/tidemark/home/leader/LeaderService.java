@@ -18,6 +18,7 @@ import dev.tidemark.home.api.GetCatalogRequest;
 import dev.tidemark.home.api.GetNodesRequest;
 import dev.tidemark.home.api.GetRebuildRequest;
 import dev.tidemark.home.api.GetReplicationRequest;
+import dev.tidemark.home.api.RefreshRequest;
 import dev.tidemark.home.api.RemoveNodeRequest;
 import dev.tidemark.home.api.RemoveRegionRequest;
 import dev.tidemark.home.api.ReseedRequest;
@@ -69,6 +70,7 @@ public final class LeaderService {
         registerHandler(
                 WriteRequest.class, (current, request) -> current.getSequencer().executeWrites(request));
         registerHandler(CommitProbe.class, (current, _) -> current.probeCommitPosition());
+        registerHandler(RefreshRequest.class, (current, _) -> current.refreshRegions());
         registerHandler(RegionReport.class, (current, report) -> {
             current.acceptReport(report.status());
             return CompletableFuture.completedFuture(new Acknowledgement());

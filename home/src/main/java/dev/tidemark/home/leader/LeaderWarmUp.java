@@ -17,6 +17,7 @@ import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -57,7 +58,7 @@ public final class LeaderWarmUp {
 
     private static CompletableFuture<WriteResponse> runWrites(ThreadEventLoop loop, Topology topology) {
         Leader leader = new Leader(
-                new LeaderTerm(new DiscardingLog(), 1, 1, Settings.DEFAULTS, loop, loop, 1),
+                new LeaderTerm(new DiscardingLog(), 1, 1, Settings.DEFAULTS, loop, loop, 1, new SimpleMeterRegistry()),
                 AppliedState.createEmpty(topology),
                 new EmptyStore(),
                 new CommitTimeline(loop.getNanoTime()));

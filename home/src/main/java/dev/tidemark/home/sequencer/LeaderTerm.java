@@ -3,6 +3,8 @@ package dev.tidemark.home.sequencer;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.consensus.ReplicatedLog;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.util.concurrent.Executor;
 
 /**
@@ -19,4 +21,9 @@ public record LeaderTerm(
         Settings settings,
         EventLoop loop,
         Executor workers,
-        int workerCount) {}
+        int workerCount,
+        MeterRegistry metrics) {
+    Timer createStageTimer(String stage) {
+        return metrics.timer("tidemark.home.write.latency", "stage", stage);
+    }
+}

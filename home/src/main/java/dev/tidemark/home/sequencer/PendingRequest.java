@@ -1,6 +1,7 @@
 package dev.tidemark.home.sequencer;
 
 import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.api.WriteResult;
 import java.util.List;
@@ -27,6 +28,7 @@ final class PendingRequest {
     }
 
     private final List<WriteOperation> operations;
+    private final boolean tickRequested;
     private final long arrivalNanos;
     private final WriteResult[] results;
     private final CompletableFuture<WriteResponse> response = new CompletableFuture<>();
@@ -38,8 +40,9 @@ final class PendingRequest {
     private int resultCount;
     private long firstSeqNo = Long.MAX_VALUE;
 
-    PendingRequest(List<WriteOperation> operations, long arrivalNanos) {
-        this.operations = operations;
+    PendingRequest(WriteRequest request, long arrivalNanos) {
+        operations = request.operations();
+        tickRequested = request.tickRequested();
         this.arrivalNanos = arrivalNanos;
         results = new WriteResult[operations.size()];
         long totalBytes = OPERATION_OVERHEAD_BYTES;
@@ -47,6 +50,10 @@ final class PendingRequest {
             totalBytes += OPERATION_OVERHEAD_BYTES + operation.id().length() + operation.body().length;
         }
         byteCount = totalBytes;
+    }
+
+    boolean isTickRequested() {
+        return tickRequested;
     }
 
     long getArrivalNanos() {

@@ -16,6 +16,7 @@ import dev.tidemark.home.HomeSettings;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.SourceDelta;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,15 @@ public final class Proposer {
     /** The size of a batch after which the next one gets the whole batch interval. */
     private static final int BUSY_RECORD_COUNT = 80;
 
+    /** A batch of this size compresses well enough, and is sealed after half of the batch interval. */
+    private static final int EARLY_BATCH_RECORD_COUNT = 100;
+
+    /** This many records share the fixed cost of a tick well enough, and get one after half of the tick interval. */
+    private static final int EARLY_TICK_RECORD_COUNT = 1_000;
+
+    /** Bounds the rate of the ticks that clients request, each of which costs every replica a reader. */
+    private static final int MAX_REQUESTED_TICKS_PER_INTERVAL = 10;
+
     private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 1_024;
 
     /** One Raft entry. Without records it is a barrier. */
@@ -46,6 +57,7 @@ public final class Proposer {
         final CompletableFuture<@Nullable Void> committed = new CompletableFuture<>();
         int recordBytes;
         double cost;
+        long sealNanos;
         byte @Nullable [] payload;
 
         Proposal(long firstSeqNo) {
@@ -58,6 +70,7 @@ public final class Proposer {
     private final Runnable onLeadershipLost;
     private final Duration maxBatchInterval;
     private final long tickIntervalNanos;
+    private final Timer encodeLatency;
     private final Deque<Proposal> unappended = new ArrayDeque<>();
     private final Deque<Proposal> appended = new ArrayDeque<>();
     private Duration batchInterval = Duration.ZERO;
@@ -70,6 +83,7 @@ public final class Proposer {
     private long tickNanos;
     private EventLoop.@Nullable Timer sealTimer;
     private long sealDeadlineNanos;
+    private boolean tickRequested;
     private boolean stopped;
 
     /**
@@ -84,6 +98,7 @@ public final class Proposer {
         this.onLeadershipLost = onLeadershipLost;
         maxBatchInterval = term.settings().get(HomeSettings.BATCH_INTERVAL);
         tickIntervalNanos = term.settings().get(CoreSettings.TICK_INTERVAL).toNanos();
+        encodeLatency = term.createStageTimer("encode");
         catalog = applied.catalog();
         tick = applied.tick();
         appendedSeqNo = applied.seqNo();
@@ -149,7 +164,9 @@ public final class Proposer {
      * So an answer that was computed from the proposed state before the call is linearizable.
      */
     public CompletableFuture<@Nullable Void> awaitCommit() {
-        return awaitCommit(batchInterval);
+        // Only the end of a request seals a batch early, so that the request does not span two entries.
+        return awaitCommit(
+                open.records.size() >= EARLY_BATCH_RECORD_COUNT ? maxBatchInterval.dividedBy(2) : batchInterval);
     }
 
     /** As {@link #awaitCommit()}, but forces an entry only {@code entryInterval} after the previous one. */
@@ -158,6 +175,14 @@ public final class Proposer {
             scheduleSeal(sealNanos + entryInterval.toNanos());
         }
         return open.committed;
+    }
+
+    /** Ticks after the records proposed so far, without waiting for the whole tick interval. */
+    public void requestTick() {
+        if (!stopped && hasRecordsAfterTick()) {
+            tickRequested = true;
+            scheduleSeal(computeTickDeadlineNanos());
+        }
     }
 
     /**
@@ -196,7 +221,19 @@ public final class Proposer {
     }
 
     private boolean isTickDue() {
-        return nextSeqNo - 1 > tick.seqNo() && loop.getNanoTime() - tickNanos >= tickIntervalNanos;
+        return hasRecordsAfterTick() && loop.getNanoTime() - computeTickDeadlineNanos() >= 0;
+    }
+
+    private boolean hasRecordsAfterTick() {
+        return nextSeqNo - 1 > tick.seqNo();
+    }
+
+    private long computeTickDeadlineNanos() {
+        if (tickRequested) {
+            return tickNanos + tickIntervalNanos / MAX_REQUESTED_TICKS_PER_INTERVAL;
+        }
+        return tickNanos
+                + (nextSeqNo - tick.seqNo() > EARLY_TICK_RECORD_COUNT ? tickIntervalNanos / 2 : tickIntervalNanos);
     }
 
     private void scheduleSeal(long deadlineNanos) {
@@ -228,11 +265,13 @@ public final class Proposer {
         if (withTick) {
             tick = new Tick(nextSeqNo, tick.number() + 1, catalog.seqNo());
             tickNanos = sealNanos;
+            tickRequested = false;
             addRecord(tick);
-        } else if (nextSeqNo - 1 > tick.seqNo()) {
-            scheduleSeal(tickNanos + tickIntervalNanos);
+        } else if (hasRecordsAfterTick()) {
+            scheduleSeal(computeTickDeadlineNanos());
         }
         Proposal proposal = open;
+        proposal.sealNanos = sealNanos;
         // Larger batches compress better and share the cost of a Raft entry. A lone client gains nothing from waiting.
         int loadCount = Math.min(proposal.records.size(), BUSY_RECORD_COUNT);
         batchInterval = Duration.ofNanos(
@@ -283,6 +322,7 @@ public final class Proposer {
             appended.addLast(unappended.removeFirst());
             if (!proposal.records.isEmpty()) {
                 appendedSeqNo = proposal.records.getLast().seqNo();
+                encodeLatency.record(loop.getNanoTime() - proposal.sealNanos, TimeUnit.NANOSECONDS);
             }
             result.whenComplete((_, failure) -> loop.execute(() -> completeProposal(proposal, failure == null)));
         }

@@ -12,6 +12,7 @@ import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.write.Resolution;
 import dev.tidemark.home.write.WriteSchema;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,8 @@ public final class Sequencer {
     private final DocumentReader store;
     private final FlowControl flowControl;
     private final Duration queueTimeout;
+    private final Timer sequenceLatency;
+    private final Timer totalLatency;
     private final RecentWrites recentWrites = new RecentWrites();
     private final WritePreparer preparer;
     private final Set<PendingRequest> unanswered = new LinkedHashSet<>();
@@ -74,6 +78,8 @@ public final class Sequencer {
         this.proposer = proposer;
         this.store = store;
         this.flowControl = flowControl;
+        sequenceLatency = term.createStageTimer("sequence");
+        totalLatency = term.createStageTimer("total");
         queueTimeout = term.settings().get(HomeSettings.QUEUE_TIMEOUT);
         WriteResult timeoutResult = WriteResult.ofFailure(ApiException.rejected("the write was not admitted within "
                         + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
@@ -87,8 +93,7 @@ public final class Sequencer {
         if (writeRequest.operations().isEmpty()) {
             return CompletableFuture.completedFuture(new WriteResponse(List.of(), term.epochId()));
         }
-        PendingRequest request =
-                new PendingRequest(writeRequest.operations(), term.loop().getNanoTime());
+        PendingRequest request = new PendingRequest(writeRequest, term.loop().getNanoTime());
         if (pendingBytes > 0 && pendingBytes + request.getByteCount() > MAX_PENDING_BYTES) {
             throw ApiException.rejected("the home log has " + pendingBytes
                     + " bytes of pending writes, and its limit is " + MAX_PENDING_BYTES + "; retry with backoff");
@@ -224,12 +229,21 @@ public final class Sequencer {
     private void completeItem(Item item, WriteResult result) {
         PendingRequest request = item.request();
         if (request.setResult(item.index(), result)) {
+            recordLatency(sequenceLatency, request);
+            if (request.isTickRequested()) {
+                proposer.requestTick();
+            }
             proposer.awaitCommit().thenRun(() -> {
+                recordLatency(totalLatency, request);
                 unanswered.remove(request);
                 addPendingBytes(-request.getByteCount());
                 request.sendResponse(term.epochId());
             });
         }
+    }
+
+    private void recordLatency(Timer timer, PendingRequest request) {
+        timer.record(term.loop().getNanoTime() - request.getArrivalNanos(), TimeUnit.NANOSECONDS);
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes the field.

@@ -17,12 +17,14 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.DeleteIndexRequest;
 import dev.tidemark.home.api.GetCatalogRequest;
+import dev.tidemark.home.api.RefreshRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.api.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +193,45 @@ class SequencerTest {
         assertThat(home.getApplied().tick().number() - firstTick.number()).isBetween(10L, 11L);
         assertThat(home.call(new CommitProbe()).seqNo())
                 .isEqualTo(home.getApplied().tick().seqNo());
+    }
+
+    @Test
+    void ticksTwicePerIntervalUnderLoad() {
+        SimulatedHome home = new SimulatedHome(1, Map.of("write.min_rate", "100000"));
+        home.createIndex(INDEX_NAME, "");
+        long firstNumber = home.getApplied().tick().number();
+        for (int step = 0; step < 200; step++) {
+            home.send(new WriteRequest(Collections.nCopies(150, createIndexWrite("a", "{}"))));
+            home.simulation.runFor(Duration.ofMillis(5));
+        }
+        home.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(home.getApplied().tick().number() - firstNumber).isBetween(19L, 21L);
+    }
+
+    @Test
+    void ticksOnRequestAtMostTenTimesPerInterval() {
+        SimulatedHome home = new SimulatedHome(1, Map.of());
+        home.createIndex(INDEX_NAME, "");
+        long firstNumber = home.getApplied().tick().number();
+        for (int step = 0; step < 1_000; step++) {
+            home.send(new WriteRequest(List.of(createIndexWrite("a", "{}")), true));
+            home.simulation.runFor(Duration.ofMillis(1));
+        }
+        home.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(home.getApplied().tick().number() - firstNumber).isBetween(95L, 102L);
+
+        home.write(createIndexWrite("a", "{}"));
+        long seqNo = home.write(createIndexWrite("a", "{}")).getFirst().seqNo();
+        assertThat(home.getApplied().tick().seqNo()).isLessThan(seqNo);
+        assertThat(home.call(new RefreshRequest()).seqNo()).isGreaterThanOrEqualTo(seqNo);
+        home.simulation.runFor(Duration.ofMillis(20));
+        Tick refreshed = home.getApplied().tick();
+        assertThat(refreshed.seqNo()).isEqualTo(seqNo + 1);
+
+        home.call(new RefreshRequest());
+        home.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(home.getApplied().tick()).isEqualTo(refreshed);
     }
 
     /** The index is replaced while writes are between their validation and the serial step. */

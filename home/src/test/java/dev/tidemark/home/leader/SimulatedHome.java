@@ -127,7 +127,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         context.settings(),
                         context.loop(),
                         task -> runLater(1, task),
-                        4),
+                        4,
+                        context.metrics()),
                 applied);
     }
 

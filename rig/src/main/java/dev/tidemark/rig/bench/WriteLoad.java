@@ -6,6 +6,7 @@ import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.client.WriteResult;
 import dev.tidemark.rig.workload.OpenLoop;
 import dev.tidemark.rig.workload.Partition;
+import dev.tidemark.rig.workload.Prefetcher;
 import dev.tidemark.rig.workload.Write;
 import dev.tidemark.rig.workload.WriteBatch;
 import dev.tidemark.rig.workload.WriteEncoder;
@@ -59,7 +60,7 @@ final class WriteLoad {
                         arrivalRandom)
                 .run(
                         clock.getTotalDuration(),
-                        generator::createBatch,
+                        new Prefetcher<>(generator::createBatch),
                         (batch, scheduledNanos) -> sendBatch(batch, scheduledNanos, home, recorder));
         pendingRequests.awaitAll();
     }

@@ -114,7 +114,15 @@ final class LogNode implements ReplicatedLog, DocumentReader {
         channel.setLeader(true);
         Executor workers = task -> process.schedule(drawDelay(2), task);
         leaderService.startTerm(
-                new LeaderTerm(this, term, context.random().nextLong(), context.settings(), process, workers, 2),
+                new LeaderTerm(
+                        this,
+                        term,
+                        context.random().nextLong(),
+                        context.settings(),
+                        process,
+                        workers,
+                        2,
+                        context.metrics()),
                 getApplied());
     }
 
