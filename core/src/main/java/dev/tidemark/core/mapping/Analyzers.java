@@ -29,7 +29,11 @@ public final class Analyzers {
     private static final String ERROR_TYPE = "illegal_argument_exception";
     private static final Set<String> NORMALIZER_FILTERS = Set.of("lowercase", "uppercase", "asciifolding", "trim");
 
+    /** Irish and Turkish treat some capital letters of ASCII specially, and Thai has another tokenizer. */
+    private static final Set<String> NON_WORD_LANGUAGES = Set.of("irish", "thai", "turkish");
+
     private final JsonNode analysis;
+    private final Set<Analyzer> wordAnalyzers = ConcurrentHashMap.newKeySet();
     private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>();
     private final Map<String, Analyzer> normalizers = new HashMap<>();
 
@@ -57,6 +61,13 @@ public final class Analyzers {
     public Analyzer getAnalyzer(String name) {
         String resolvedName = name.equals("default") && !isDefined(name) ? "standard" : name;
         return analyzers.computeIfAbsent(resolvedName, key -> createComponent("analyzer", key, this::createAnalyzer));
+    }
+
+    /** Returns whether {@code analyzer} meets the conditions of a {@link WordTextField}. */
+    boolean isWordAnalyzer(Analyzer analyzer) {
+        return analyzer instanceof StandardAnalyzer standard
+                ? standard.getMaxTokenLength() == StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH
+                : wordAnalyzers.contains(analyzer);
     }
 
     boolean isDefined(String analyzerName) {
@@ -107,8 +118,12 @@ public final class Analyzers {
                 if (language == null) {
                     throw new IllegalArgumentException("unknown analyzer [" + type + "]");
                 }
-                yield language.analyzerFactory()
+                Analyzer analyzer = language.analyzerFactory()
                         .apply(AnalysisComponents.getStopWords(definition, "_" + type + "_", false));
+                if (!NON_WORD_LANGUAGES.contains(type)) {
+                    wordAnalyzers.add(analyzer);
+                }
+                yield analyzer;
             }
         };
     }

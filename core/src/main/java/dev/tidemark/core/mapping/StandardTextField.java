@@ -1,10 +1,9 @@
 package dev.tidemark.core.mapping;
 
-import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
 
 /** A text value whose analyzer is the standard one, without stop words and with the default maximum token length. */
-public final class StandardTextField extends Field {
+public final class StandardTextField extends WordTextField {
     StandardTextField(String name, String text, FieldType fieldType) {
         super(name, text, fieldType);
     }

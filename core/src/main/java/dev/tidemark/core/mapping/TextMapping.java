@@ -27,6 +27,7 @@ public final class TextMapping extends FieldMapping {
     private final Analyzer searchAnalyzer;
     private final int positionGap;
     private final boolean usesStandardDefaults;
+    private final boolean analyzesWords;
 
     TextMapping(String name, JsonObjectReader parameters, Analyzers analyzers) {
         super(name, parameters, false);
@@ -39,6 +40,7 @@ public final class TextMapping extends FieldMapping {
         usesStandardDefaults = indexAnalyzer instanceof StandardAnalyzer standard
                 && standard.getStopwordSet().isEmpty()
                 && standard.getMaxTokenLength() == StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH;
+        analyzesWords = analyzers.isWordAnalyzer(indexAnalyzer);
         positionGap = parameters.getInt("position_increment_gap", 100, 0, MAX_POSITION_GAP);
         fieldType.setIndexOptions(
                 switch (parameters.getChoice("index_options", "positions", "docs", "freqs", "offsets")) {
@@ -84,7 +86,9 @@ public final class TextMapping extends FieldMapping {
             document.add(
                     usesStandardDefaults
                             ? new StandardTextField(getName(), text, fieldType)
-                            : new Field(getName(), text, fieldType));
+                            : analyzesWords
+                                    ? new WordTextField(getName(), text, fieldType)
+                                    : new Field(getName(), text, fieldType));
             addExistsMarker(document);
         }
     }

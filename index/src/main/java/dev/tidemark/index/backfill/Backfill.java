@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies the pending ranges of a shard beside one gapless subscription. It requests consecutive slices in a pipeline,
- * accepts their chunks in cursor order, and indexes them in parallel. Confined to the event loop.
+ * accepts their chunks in cursor order, and indexes one at a time, because a shard has one buffer. Confined to the event loop.
  *
  * <p>Every request's minimum mark is the end of the live records handed to the writer so far, which is at or past the
  * position of the subscription. A chunk is accepted only once the live stream has been applied through its mark.
@@ -48,8 +48,6 @@ public final class Backfill {
         BackfillChunk chunk;
 
         boolean accepted;
-        long mark;
-        int indexedDocumentCount = -1;
 
         Slice(HashRange range, long sinceSeqNo) {
             this.range = range;
@@ -73,6 +71,7 @@ public final class Backfill {
     private long appliedSeqNo;
     private long dispatchedSeqNo;
     private long prunedSeqNo;
+    private boolean indexing;
     private int windowSize;
     private long failureCount;
 
@@ -232,22 +231,29 @@ public final class Backfill {
                 return;
             }
             slice.accepted = true;
-            slice.mark = chunk.mark();
-            slice.chunk = null;
-            scope.submitTask(environment.executor(), () -> writer.applyChunk(chunk.payload()), documentCount -> {
-                slice.indexedDocumentCount = documentCount;
-                advanceCursor();
-            });
+
+            indexNextChunk();
         }
     }
 
-    private void advanceCursor() {
-        while (!slices.isEmpty() && slices.getFirst().indexedDocumentCount >= 0) {
-            Slice slice = slices.removeFirst();
-            progress = progress.advanceCursor(slice.range, slice.mark, slice.indexedDocumentCount);
-            sizer.recordIndexedChunk(slice.range.getWidth(), slice.indexedDocumentCount);
-            environment.metrics().backfilledDocuments().increment(slice.indexedDocumentCount);
+    private void indexNextChunk() {
+        BackfillChunk chunk = slices.isEmpty() || !slices.getFirst().accepted ? null : slices.getFirst().chunk;
+        if (chunk != null && !indexing) {
+            indexing = true;
+            scope.submitTask(
+                    environment.executor(),
+                    () -> writer.applyChunk(chunk.payload()),
+                    documentCount -> advanceCursor(chunk, documentCount));
         }
+    }
+
+    private void advanceCursor(BackfillChunk chunk, int documentCount) {
+        indexing = false;
+        slices.removeFirst();
+        progress = progress.advanceCursor(chunk.range(), chunk.mark(), documentCount);
+        sizer.recordIndexedChunk(chunk.range().getWidth(), documentCount);
+        environment.metrics().backfilledDocuments().increment(documentCount);
+        indexNextChunk();
         requestSlices();
         if (progress.isComplete()) {
             onComplete.run();

@@ -5,22 +5,41 @@ import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.MemorySegment;
+import dev.tidemark.index.memory.SpillFile;
+import dev.tidemark.index.memory.Vocabularies;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** The documents that have arrived since a flush began. */
 final class BufferSegment extends MutableSegment {
     private final Schema schema;
     private final MemorySegment segment;
+    private final @Nullable SpillFile spillFile;
 
-    BufferSegment(Schema schema) {
+    /** With a {@code spillFile}, the documents can be flushed but not searched. */
+    BufferSegment(Schema schema, Vocabularies vocabularies, @Nullable SpillFile spillFile) {
         super(new FixedBitSet(Long.SIZE));
         this.schema = schema;
-        segment = new MemorySegment(schema.getAnalyzer());
+        this.spillFile = spillFile;
+        segment = new MemorySegment(schema.getAnalyzer(), vocabularies, spillFile);
+    }
+
+    boolean isSearchable() {
+        return spillFile == null;
+    }
+
+    boolean isEmpty() {
+        return segment.getDocCount() == 0;
+    }
+
+    void deleteSpillFile() throws IOException {
+        IOUtils.close(spillFile);
     }
 
     /** Adds a document whose id has no live document. One that cannot be indexed is stored unindexed (I2). */

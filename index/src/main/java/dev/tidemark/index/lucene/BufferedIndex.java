@@ -3,7 +3,11 @@ package dev.tidemark.index.lucene;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.runtime.ThreadPriority;
 import dev.tidemark.index.memory.MemoryReader;
+import dev.tidemark.index.memory.SpillFile;
+import dev.tidemark.index.memory.Vocabularies;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -39,6 +43,10 @@ final class BufferedIndex {
     private static final long MAX_BUFFER_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final int DELETION_BYTES = 128;
+
+    /** A backfill's flush of this size runs at low priority. */
+    private static final long LARGE_FLUSH_BYTES = 16 << 20;
+
     private static final Executor FLUSH_EXECUTOR =
             task -> Thread.ofPlatform().name("index-flush").daemon().start(task);
 
@@ -56,6 +64,7 @@ final class BufferedIndex {
 
     private Map<IndexReader.CacheKey, DiskSegment> diskSegments = Map.of();
     private DirectoryReader base;
+    private Vocabularies vocabularies = new Vocabularies();
     private BufferSegment buffer;
     private List<Deletion> deletions = new ArrayList<>();
     private @Nullable CompletableFuture<DirectoryReader> flush;
@@ -74,7 +83,7 @@ final class BufferedIndex {
         this.readerOpener = readerOpener;
         this.segmentWarmer = segmentWarmer;
         this.onUnindexed = onUnindexed;
-        buffer = new BufferSegment(schema);
+        buffer = createBuffer(true);
         base = readerOpener.get();
         adoptSegments();
     }
@@ -92,8 +101,36 @@ final class BufferedIndex {
             buffer.addDocument(put, onUnindexed);
         }
         if (buffer.getAllocatedBytes() + (long) deletions.size() * DELETION_BYTES > maxBufferBytes) {
-            startFlush();
+            startFlush(buffer.isSearchable());
         }
+        if (vocabularies.getAllocatedBytes() > maxBufferBytes / 2) {
+            discardVocabularies();
+        }
+    }
+
+    /** Changes to buffers that hold more documents and are cheaper to fill, until the next {@link #makeSearchable}. */
+    void makeFlushOnly() throws IOException {
+        if (!buffer.isSearchable()) {
+            return;
+        }
+        if (buffer.isEmpty()) {
+            buffer = createBuffer(false);
+        } else {
+            startFlush(false);
+        }
+    }
+
+    /** Precedes {@link #listLeaves}. After {@link #makeFlushOnly}, it passes every change to the writer. */
+    void makeSearchable() throws IOException {
+        if (!buffer.isSearchable()) {
+            startFlush(true);
+            awaitFlush();
+        }
+    }
+
+    /** Takes effect with the next buffer. */
+    void discardVocabularies() {
+        vocabularies = new Vocabularies();
     }
 
     /** Adopts the result of a flush that has ended, and starts one that is due. It never waits for one. */
@@ -104,14 +141,8 @@ final class BufferedIndex {
         if (!hasUnflushedChanges()) {
             bufferStartNanos = System.nanoTime();
         } else if (flush == null && System.nanoTime() - bufferStartNanos > MAX_BUFFER_AGE_NANOS) {
-            startFlush();
+            startFlush(true);
         }
-    }
-
-    /** Passes every change to the writer. */
-    void flushChanges() throws IOException {
-        startFlush();
-        awaitFlush();
     }
 
     /** Returns the reader that keeps the files of {@link #listLeaves} open, without adding a reference. */
@@ -131,11 +162,11 @@ final class BufferedIndex {
     void close() throws IOException {
         DirectoryReader flushed =
                 flush == null ? null : flush.exceptionally(_ -> null).join();
-        IOUtils.close(flushed, base::decRef);
+        IOUtils.close(flushed, base::decRef, buffer::deleteSpillFile);
     }
 
     private boolean hasUnflushedChanges() {
-        return buffer.getAllocatedBytes() > 0 || !deletions.isEmpty();
+        return !buffer.isEmpty() || !deletions.isEmpty();
     }
 
     private boolean deleteDocument(Term id, List<MutableSegment> candidates) throws IOException {
@@ -151,17 +182,26 @@ final class BufferedIndex {
         return false;
     }
 
-    private void startFlush() throws IOException {
+    private BufferSegment createBuffer(boolean searchable) {
+        return new BufferSegment(schema, vocabularies, searchable ? null : new SpillFile(writer.getDirectory()));
+    }
+
+    private void startFlush(boolean nextSearchable) throws IOException {
         awaitFlush();
+        BufferSegment flushed = buffer;
+        boolean lowPriority = !flushed.isSearchable() && flushed.getAllocatedBytes() >= LARGE_FLUSH_BYTES;
         LeafReader documents = buffer.getReader();
         List<Deletion> flushedDeletions = deletions;
         segments.addFirst(buffer);
-        buffer = new BufferSegment(schema);
+        buffer = createBuffer(nextSearchable);
         deletions = new ArrayList<>();
         bufferStartNanos = System.nanoTime();
         flush = CompletableFuture.supplyAsync(
                 () -> {
-                    try {
+                    if (lowPriority) {
+                        ThreadPriority.lowerCurrentThread();
+                    }
+                    try (Closeable _ = flushed::deleteSpillFile) {
                         return writeChanges(flushedDeletions, documents);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);

@@ -26,11 +26,16 @@ public final class LuceneNodeStorage implements NodeStorage {
     private static final long MIN_BUFFER_BYTES = 1 << 20;
     private static final long MAX_BUFFER_BYTES = 256 << 20;
 
+    /** A backfill fills one buffer and flushes another, and the flush needs as much again. */
+    private static final int BUFFERS_PER_BACKFILL = 3;
+
     private final Path path;
     private final IndexMetrics metrics;
     private final IOFunction<Path, Directory> directoryFactory;
     private final long bufferBudgetBytes = Runtime.getRuntime().maxMemory() / 8;
 
+    private final long backfillBudgetBytes = Runtime.getRuntime().maxMemory() / 5;
+    private final AtomicInteger backfillCount = new AtomicInteger();
     private final AtomicInteger verificationEpoch = new AtomicInteger();
 
     private volatile SegmentWarmer segmentWarmer = (_, _) -> {};
@@ -100,6 +105,16 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     Directory openDirectory(Path directory) throws IOException {
         return new VerifyingDirectory(directoryFactory.apply(directory), verificationEpoch);
+    }
+
+    void addBackfillCount(int change) {
+        backfillCount.addAndGet(change);
+    }
+
+    /** Returns the size at which a backfill flushes. It needs about 650 bytes for a document of 1 KB. */
+    long getBackfillBufferBytes() {
+        long share = backfillBudgetBytes / BUFFERS_PER_BACKFILL / Math.max(2, backfillCount.get());
+        return Math.clamp(share, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
     }
 
     synchronized void registerWriter(LuceneWriter writer) {

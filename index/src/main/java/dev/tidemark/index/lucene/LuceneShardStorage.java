@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
+import dev.tidemark.index.memory.Vocabularies;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardStorage;
@@ -125,7 +126,7 @@ final class LuceneShardStorage implements ShardStorage {
     public Snapshot openSnapshot(Commit commit) throws IOException {
         // The reader maps its files now, and needs the directory no longer.
         try (Directory directory = openCommitDirectory(commit.id())) {
-            BufferSegment buffer = new BufferSegment(Schema.of(layout));
+            BufferSegment buffer = new BufferSegment(Schema.of(layout), new Vocabularies(), null);
             // The commit's state already names any document that cannot be indexed.
             BufferedRecordFile.readRecords(directory, shard.indexId(), put -> buffer.addDocument(put, (_, _) -> {}));
             DirectoryReader reader = DirectoryReader.open(directory);
@@ -139,7 +140,8 @@ final class LuceneShardStorage implements ShardStorage {
     }
 
     @Override
-    public void warmSnapshot(Snapshot snapshot) {
+    public void finishBackfill(Snapshot snapshot) throws IOException {
+        ((LuceneSnapshot) snapshot).getWriter().finishBackfill();
         node.warmSegments(shard, ((LuceneSnapshot) snapshot).getLeaves());
     }
 

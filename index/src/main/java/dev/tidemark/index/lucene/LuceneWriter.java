@@ -45,6 +45,7 @@ final class LuceneWriter implements ShardWriter {
     private final Schema schema;
     private final Path path;
     private final Directory directory;
+    private final ShardMergePolicy mergePolicy;
     private final IndexWriter writer;
     private final IndexMetrics metrics;
 
@@ -64,8 +65,8 @@ final class LuceneWriter implements ShardWriter {
 
     private @Nullable LuceneSnapshot latestSnapshot;
 
-    /** Set by a backfill, whose snapshots are rare and are all committed. A commit would copy the buffer. */
-    private boolean flushBeforeSnapshot;
+    /** Set from the first record of a backfill until its result has been committed. */
+    private boolean backfilling;
 
     private boolean closed;
 
@@ -84,8 +85,9 @@ final class LuceneWriter implements ShardWriter {
         this.unindexedDocumentError = unindexedDocumentError;
         metrics = node.getMetrics();
         directory = new ScratchDirectory(node.openDirectory(path));
+        mergePolicy = new ShardMergePolicy();
         IndexWriterConfig config =
-                WriterConfigs.createConfig(schema, segment -> warmSegments(List.of(segment)), failure -> {
+                WriterConfigs.createConfig(schema, mergePolicy, segment -> warmSegments(List.of(segment)), failure -> {
                     if (!destroyed.get()) {
                         onFailure.accept(failure);
                     }
@@ -100,8 +102,10 @@ final class LuceneWriter implements ShardWriter {
 
     @Override
     public synchronized void applyRecord(DocumentRecord record, boolean absent) throws IOException {
-        flushBeforeSnapshot = true;
-        getIndex().applyRecord(record, absent, computeMaxBufferBytes());
+        BufferedIndex index = getIndex();
+        setBackfilling(true);
+        index.makeFlushOnly();
+        index.applyRecord(record, absent, node.getBackfillBufferBytes());
     }
 
     @Override
@@ -141,6 +145,18 @@ final class LuceneWriter implements ShardWriter {
         }
     }
 
+    /** Frees the memory of the backfill, and starts the merges that it has deferred. */
+    void finishBackfill() throws IOException {
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            setBackfilling(false);
+            getIndex().discardVocabularies();
+        }
+        writer.maybeMerge();
+    }
+
     Path getPath() {
         return path;
     }
@@ -173,6 +189,14 @@ final class LuceneWriter implements ShardWriter {
             IOUtils.close(writer, this::releaseReaders, directory, () -> IOUtils.rm(path));
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot discard the scratch directory {}: {}", path, e.toString());
+        }
+    }
+
+    private void setBackfilling(boolean value) {
+        if (backfilling != value) {
+            backfilling = value;
+            node.addBackfillCount(value ? 1 : -1);
+            mergePolicy.setBackfilling(value);
         }
     }
 
@@ -219,10 +243,7 @@ final class LuceneWriter implements ShardWriter {
 
     private LuceneSnapshot createSnapshot(@Nullable LuceneSnapshot previous) throws IOException {
         BufferedIndex index = getIndex();
-        if (flushBeforeSnapshot) {
-            flushBeforeSnapshot = false;
-            index.flushChanges();
-        }
+        index.makeSearchable();
         index.maybeFlush();
         List<LeafReader> leaves = index.listLeaves();
         if (previous != null && previous.getLeaves().equals(leaves)) {
@@ -244,6 +265,7 @@ final class LuceneWriter implements ShardWriter {
         latestSnapshot = null;
         buffered = null;
         closed = true;
+        setBackfilling(false);
         IOUtils.close(snapshot == null ? null : snapshot::close, index == null ? null : index::close);
     }
 

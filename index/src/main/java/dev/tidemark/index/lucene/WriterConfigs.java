@@ -12,13 +12,10 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.MergeTrigger;
-import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.store.Directory;
 
 /** The Lucene settings of a shard's writer. See journal/shard-apply.md. */
 final class WriterConfigs {
-    /** A lower floor leaves more segments to search; a higher one merges the same small segments more often. */
-    private static final double FLOOR_SEGMENT_MEGABYTES = 4;
 
     private static final long LARGE_MERGE_BYTES = 32 << 20;
 
@@ -28,9 +25,11 @@ final class WriterConfigs {
     private WriterConfigs() {}
 
     static IndexWriterConfig createConfig(
-            Schema schema, IndexWriter.IndexReaderWarmer mergeWarmer, Consumer<Throwable> onMergeFailure) {
-        TieredMergePolicy mergePolicy = new TieredMergePolicy().setFloorSegmentMB(FLOOR_SEGMENT_MEGABYTES);
-        mergePolicy.setNoCFSRatio(0);
+            Schema schema,
+            MergePolicy mergePolicy,
+            IndexWriter.IndexReaderWarmer mergeWarmer,
+            Consumer<Throwable> onMergeFailure) {
+
         return new IndexWriterConfig(schema.getAnalyzer())
                 .setCodec(new MergeCodec())
                 .setIndexSort(schema.getIndexSort())

@@ -65,6 +65,11 @@ final class AsciiTokenizer {
         return new AsciiTokenizer(bytes);
     }
 
+    /** Returns the array in which every term lies. */
+    byte[] getText() {
+        return text;
+    }
+
     /** Returns a reference that the next call overwrites, or null after the last term. */
     @Nullable
     BytesRef readTerm() {

@@ -7,24 +7,25 @@ import org.apache.lucene.util.LongsRef;
 /** Iterates over the documents of a reader that have values in a column. */
 final class ColumnCursor extends DocIdSetIterator {
     private final LongColumn.View column;
-    private final DocumentOrder order;
+    private final int docCount;
     private int docId = -1;
     private int startIndex;
     private int valueCount;
     private int readCount;
     private long[] sortedValues = LongsRef.EMPTY_LONGS;
 
+    /** {@code column} is in {@code order} already. */
     ColumnCursor(LongColumn.View column, DocumentOrder order) {
         this.column = column;
-        this.order = order;
+        docCount = order.getDocCount();
     }
 
     boolean advanceExact(int target) {
         docId = target;
         readCount = 0;
-        int segmentDocId = order.getSegmentDocId(target);
-        startIndex = column.getStartIndex(segmentDocId);
-        valueCount = column.getStartIndex(segmentDocId + 1) - startIndex;
+
+        startIndex = column.getStartIndex(target);
+        valueCount = column.getStartIndex(target + 1) - startIndex;
         return valueCount > 0;
     }
 
@@ -61,7 +62,7 @@ final class ColumnCursor extends DocIdSetIterator {
 
     @Override
     public int advance(int target) {
-        for (int candidate = target; candidate < order.getDocCount(); candidate++) {
+        for (int candidate = target; candidate < docCount; candidate++) {
             if (advanceExact(candidate)) {
                 return candidate;
             }

@@ -1,6 +1,7 @@
 package dev.tidemark.index.memory;
 
 import dev.tidemark.core.mapping.StandardTextField;
+import dev.tidemark.core.mapping.WordTextField;
 import java.io.IOException;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -21,7 +22,8 @@ import org.apache.lucene.util.Version;
  * {@code IndexWriter} and rejects the same tokens, because a flush passes them to that class.
  */
 final class FieldInverter {
-    private final InvertedIndex index;
+    private final OccurrenceStore index;
+    private final Vocabularies vocabularies;
     private final TokenBatch batch;
     private final int docId;
     private int position = -1;
@@ -32,7 +34,8 @@ final class FieldInverter {
     private int overlapCount;
     private int uniqueTermCount;
 
-    FieldInverter(InvertedIndex index, TokenBatch batch, int docId) {
+    FieldInverter(OccurrenceStore index, Vocabularies vocabularies, TokenBatch batch, int docId) {
+        this.vocabularies = vocabularies;
         this.batch = batch;
         this.index = index;
         this.docId = docId;
@@ -55,11 +58,13 @@ final class FieldInverter {
             return;
         }
         AsciiTokenizer tokenizer =
-                field instanceof StandardTextField ? AsciiTokenizer.tryCreate(field.stringValue()) : null;
-        if (tokenizer != null) {
+                field instanceof WordTextField ? AsciiTokenizer.tryCreate(field.stringValue()) : null;
+        if (tokenizer == null) {
+            readTokenStream(field, analyzer);
+        } else if (field instanceof StandardTextField && index instanceof InvertedIndex) {
             readAsciiTokens(field, tokenizer);
         } else {
-            readTokenStream(field, analyzer);
+            readCachedWords((WordTextField) field, tokenizer, analyzer);
         }
         position += analyzer.getPositionIncrementGap(field.name());
         offset += analyzer.getOffsetGap(field.name());
@@ -71,6 +76,29 @@ final class FieldInverter {
             position++;
             checkOrder(field, offset);
             addToken(field, term);
+        }
+        offset += field.stringValue().length();
+    }
+
+    /** A word that the analyzer removes still takes a position. */
+    private void readCachedWords(WordTextField field, AsciiTokenizer tokenizer, Analyzer analyzer) throws IOException {
+        Vocabulary vocabulary = vocabularies.getVocabulary(field.name());
+        BytesRef term = new BytesRef();
+        for (int wordCount; (wordCount = vocabulary.resolveWords(tokenizer, field, analyzer)) > 0; ) {
+            for (int word = 0; word < wordCount; word++) {
+                position++;
+                int termId = vocabulary.getTermId(word);
+                if (termId == TermTable.ABSENT) {
+                    continue;
+                }
+                checkOrder(field, offset);
+                if (index instanceof TokenLog log) {
+                    length++;
+                    log.addOccurrence(termId, docId, position);
+                } else {
+                    addToken(field, vocabulary.getTerms().getTerm(termId, term));
+                }
+            }
         }
         offset += field.stringValue().length();
     }

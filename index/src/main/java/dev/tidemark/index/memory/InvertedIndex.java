@@ -9,7 +9,7 @@ import org.apache.lucene.util.LongsRef;
  * The terms of one field, each with a linked list of its occurrences in document order. One thread adds occurrences
  * while others read views.
  */
-final class InvertedIndex {
+final class InvertedIndex implements OccurrenceStore {
     // An occurrence is three ints. Index 0 is unused, so that it can end a list.
     private static final int DOC_ID = 0;
     private static final int POSITION = 1;
@@ -36,8 +36,8 @@ final class InvertedIndex {
         terms = new TermTable(allocator);
     }
 
-    /** Adds the tokens of {@code batch} to {@code docId}, and returns how many terms are new to that document. */
-    int addOccurrences(TokenBatch batch, int docId) {
+    @Override
+    public int addOccurrences(TokenBatch batch, int docId) {
         if (docId != currentDocId && batch.count > 0) {
             currentDocId = docId;
             documentStartIndex = endIndex;
@@ -77,24 +77,22 @@ final class InvertedIndex {
         return termId == TermTable.ABSENT ? -1 : occurrences[lists[termId * 2 + 1] + DOC_ID];
     }
 
-    View createView() {
-        return new View(terms.createView(), lists, occurrences, endIndex, docCount, postingCount);
+    @Override
+    public View createView() {
+        return new ListView(terms.createView(), lists, occurrences, endIndex, docCount, postingCount);
     }
 
-    /** Returns an occurrence as one long, so that numeric order is that of doc ids and then of positions. */
-    private static long encodeOccurrence(int docId, int position) {
-        return (long) docId << Integer.SIZE | position;
-    }
-
-    /** The index at one moment. Thread-safe. */
     @SuppressWarnings("ArrayRecordComponent")
-    record View(TermTable.View terms, int[] lists, int[] occurrences, int endIndex, int docCount, long postingCount) {
-        int getOccurrenceCount() {
+    private record ListView(
+            TermTable.View terms, int[] lists, int[] occurrences, int endIndex, int docCount, long postingCount)
+            implements View {
+        @Override
+        public int getOccurrenceCount() {
             return endIndex / OCCURRENCE_LENGTH - 1;
         }
 
-        /** Returns the encoded occurrences of a term, ascending. */
-        LongsRef readOccurrences(int termId) {
+        @Override
+        public LongsRef readOccurrences(int termId) {
             long[] result = new long[4];
             int count = 0;
             // A link changes once, from 0 to at least endIndex, so a racing read ends the list either way.
@@ -102,16 +100,15 @@ final class InvertedIndex {
                 if (count == result.length) {
                     result = Arrays.copyOf(result, count * 4);
                 }
-                result[count++] = encodeOccurrence(occurrences[index + DOC_ID], occurrences[index + POSITION]);
+                result[count++] =
+                        OccurrenceStore.encodeOccurrence(occurrences[index + DOC_ID], occurrences[index + POSITION]);
             }
             return new LongsRef(result, 0, count);
         }
 
-        /**
-         * Returns the occurrences by term ordinal, with the doc ids of {@code order}. It distributes all
-         * occurrences by a counting sort, whose cache misses overlap; those of following a list do not.
-         */
-        IntFunction<LongsRef> sortOccurrences(DocumentOrder order) {
+        /** A counting sort, whose cache misses overlap; those of following a list do not. */
+        @Override
+        public IntFunction<LongsRef> sortOccurrences(DocumentOrder order) {
             int[] termOrdinals = terms.getOrdinals();
             int[] ordinals = new int[endIndex / OCCURRENCE_LENGTH];
             for (int termId = 0; termId < terms.getTermCount(); termId++) {
@@ -140,7 +137,7 @@ final class InvertedIndex {
                         index != 0 && index < endIndex && occurrences[index + DOC_ID] == segmentDocId;
                         index += OCCURRENCE_LENGTH) {
                     sorted[termEnds[ordinals[index / OCCURRENCE_LENGTH]]++] =
-                            encodeOccurrence(docId, occurrences[index + POSITION]);
+                            OccurrenceStore.encodeOccurrence(docId, occurrences[index + POSITION]);
                 }
             }
             return ordinal -> new LongsRef(sorted, termStarts[ordinal], termEnds[ordinal] - termStarts[ordinal]);

@@ -73,6 +73,27 @@ final class LongColumn {
             return Arrays.copyOf(maxima ? blockMaxima : blockMinima, dense ? docCount / MemoryReader.BLOCK_SIZE : 0);
         }
 
+        /** Returns a copy with the doc ids of {@code order}, because a flush reads each column several times. */
+        View reorderDocuments(DocumentOrder order) {
+            if (docCount == 0) {
+                return this;
+            }
+            int[] newStarts = new int[order.getDocCount() + 1];
+            long[] newValues = new long[getValueCount()];
+            int valueCount = 0;
+            int newDocCount = 0;
+            for (int docId = 0; docId < order.getDocCount(); docId++) {
+                int segmentDocId = order.getSegmentDocId(docId);
+                int endIndex = getStartIndex(segmentDocId + 1);
+                for (int index = getStartIndex(segmentDocId); index < endIndex; index++) {
+                    newValues[valueCount++] = values[index];
+                }
+                newStarts[docId + 1] = valueCount;
+                newDocCount += valueCount > newStarts[docId] ? 1 : 0;
+            }
+            return new View(newStarts, newValues, new long[0], new long[0], order.getDocCount(), newDocCount);
+        }
+
         int getStartIndex(int docId) {
             return starts[Math.min(docId, endDocId)];
         }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.memory;
 
+import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.NumericDocValues;
@@ -7,6 +8,7 @@ import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** Adapts a {@link ColumnCursor} to each of Lucene's doc-values classes, which share no base class that it can extend. */
 final class MemoryDocValues {
@@ -54,15 +56,23 @@ final class MemoryDocValues {
         private final ColumnCursor cursor;
         private final BytesRef value;
 
-        Binary(ColumnCursor cursor, byte[] bytes) {
+        private final @Nullable SpillFile spillFile;
+
+        Binary(ColumnCursor cursor, byte[] bytes, @Nullable SpillFile spillFile) {
+            this.spillFile = spillFile;
             this.cursor = cursor;
             value = new BytesRef(bytes);
         }
 
         @Override
-        public BytesRef binaryValue() {
-            value.offset = (int) (cursor.getValue(0) >>> Integer.SIZE);
-            value.length = (int) cursor.getValue(0);
+        public BytesRef binaryValue() throws IOException {
+            long range = cursor.getValue(0);
+            if (spillFile == null) {
+                value.offset = (int) (range >>> Integer.SIZE);
+                value.length = (int) range;
+            } else {
+                spillFile.readValue((int) (range >>> Integer.SIZE), (int) range, value);
+            }
             return value;
         }
 

@@ -21,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class MemoryField {
     private final String name;
     private final ArrayAllocator allocator;
+    private final Vocabularies vocabularies;
+    private final @Nullable SpillFile spillFile;
     private final LongColumn norms;
     private final LongColumn points;
     private final AtomicReference<SortedPoints> sortedPoints = new AtomicReference<>(SortedPoints.EMPTY);
 
-    /** Holds numbers, ids in {@code valueTerms}, or the offset and length of a range of {@code valueBytes}. */
+    /** Holds numbers, ids in {@code valueTerms}, or the offset and length of a range of {@code valueBytes} or the spill file. */
     private final LongColumn values;
 
     private final TermTable valueTerms;
@@ -33,7 +35,7 @@ final class MemoryField {
     private final byte[] maximumPoint = new byte[Long.BYTES];
     private byte[] valueBytes = new byte[0];
     private int valueByteCount;
-    private @Nullable InvertedIndex postings;
+    private @Nullable OccurrenceStore postings;
     private @Nullable FieldInverter inverter;
 
     private IndexOptions indexOptions = IndexOptions.NONE;
@@ -42,7 +44,10 @@ final class MemoryField {
     private DocValuesSkipIndexType skipIndexType = DocValuesSkipIndexType.NONE;
     private int dimensionCount;
 
-    MemoryField(String name, ArrayAllocator allocator) {
+    /** With a {@code spillFile}, the field can only be flushed. */
+    MemoryField(String name, ArrayAllocator allocator, Vocabularies vocabularies, @Nullable SpillFile spillFile) {
+        this.vocabularies = vocabularies;
+        this.spillFile = spillFile;
         this.name = name;
         this.allocator = allocator;
         norms = new LongColumn(allocator);
@@ -67,10 +72,14 @@ final class MemoryField {
             indexOptions = type.indexOptions();
             omitsNorms = type.omitNorms();
             if (postings == null) {
-                postings = new InvertedIndex(allocator, indexOptions != IndexOptions.DOCS);
+                boolean hasFrequencies = indexOptions != IndexOptions.DOCS;
+                postings = spillFile != null && hasFrequencies
+                        ? new TokenLog(
+                                allocator, vocabularies.getVocabulary(name).getTerms())
+                        : new InvertedIndex(allocator, hasFrequencies);
             }
             if (inverter == null) {
-                inverter = new FieldInverter(postings, batch, docId);
+                inverter = new FieldInverter(postings, vocabularies, batch, docId);
             }
             inverter.invertValue(field, analyzer);
         }
@@ -85,7 +94,7 @@ final class MemoryField {
     }
 
     int findLastDocId(BytesRef term) {
-        return postings == null ? -1 : postings.findLastDocId(term);
+        return postings instanceof InvertedIndex index ? index.findLastDocId(term) : -1;
     }
 
     View createView(int fieldNumber) {
@@ -115,13 +124,14 @@ final class MemoryField {
                 values.createView(),
                 valueTerms.createView(),
                 valueBytes,
+                spillFile,
                 points.createView(),
                 sortedPoints,
                 minimumPoint.clone(),
                 maximumPoint.clone());
     }
 
-    private long encodeDocValue(IndexableField field) {
+    private long encodeDocValue(IndexableField field) throws IOException {
         return switch (docValuesType) {
             case NUMERIC, SORTED_NUMERIC -> field.numericValue().longValue();
             case SORTED_SET -> valueTerms.addTerm(field.binaryValue());
@@ -131,7 +141,10 @@ final class MemoryField {
         };
     }
 
-    private long appendBytes(BytesRef value) {
+    private long appendBytes(BytesRef value) throws IOException {
+        if (spillFile != null) {
+            return (long) spillFile.appendValue(value) << Integer.SIZE | value.length;
+        }
         int offset = valueByteCount;
         valueByteCount = Math.addExact(offset, value.length);
         valueBytes = allocator.ensureLength(valueBytes, valueByteCount);
@@ -160,13 +173,29 @@ final class MemoryField {
     @SuppressWarnings("ArrayRecordComponent")
     record View(
             FieldInfo info,
-            InvertedIndex.@Nullable View postings,
+            OccurrenceStore.@Nullable View postings,
             LongColumn.View norms,
             LongColumn.View values,
             TermTable.View valueTerms,
             byte[] valueBytes,
+            @Nullable SpillFile spillFile,
             LongColumn.View points,
             AtomicReference<SortedPoints> sortedPoints,
             byte[] minimumPoint,
-            byte[] maximumPoint) {}
+            byte[] maximumPoint) {
+        View reorderColumns(DocumentOrder order) {
+            return new View(
+                    info,
+                    postings,
+                    norms.reorderDocuments(order),
+                    values.reorderDocuments(order),
+                    valueTerms,
+                    valueBytes,
+                    spillFile,
+                    points.reorderDocuments(order),
+                    sortedPoints,
+                    minimumPoint,
+                    maximumPoint);
+        }
+    }
 }

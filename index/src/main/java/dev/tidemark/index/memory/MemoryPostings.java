@@ -6,7 +6,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over the result of {@link InvertedIndex.View#readOccurrences}. */
+/** Iterates over the result of {@link OccurrenceStore.View#readOccurrences}. */
 final class MemoryPostings extends PostingsEnum {
     private final long[] occurrences;
     private final int listEndIndex;

@@ -1,6 +1,7 @@
 package dev.tidemark.index.memory;
 
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
@@ -52,8 +53,10 @@ public final class MemoryReader extends LeafReader {
      * statistics still count the omitted documents, and that method computes its own.
      */
     public CodecReader sortForFlush(@Nullable Bits liveDocs, Sort sort) throws IOException {
-        return SlowCodecReaderWrapper.wrap(
-                new MemoryReader(fields, DocumentOrder.createSortedOrder(this, liveDocs, sort)));
+        DocumentOrder sortedOrder = DocumentOrder.createSortedOrder(this, liveDocs, sort);
+        Map<String, MemoryField.View> sortedFields = new LinkedHashMap<>(fields);
+        sortedFields.replaceAll((_, field) -> field.reorderColumns(sortedOrder));
+        return SlowCodecReaderWrapper.wrap(new MemoryReader(sortedFields, sortedOrder));
     }
 
     /** Returns the highest or lowest value of a numeric field in the first few, or all, blocks of {@link #BLOCK_SIZE} documents. */
@@ -89,7 +92,8 @@ public final class MemoryReader extends LeafReader {
         MemoryField.View field = findField(name, DocValuesType.BINARY);
         return field == null
                 ? null
-                : new MemoryDocValues.Binary(new ColumnCursor(field.values(), order), field.valueBytes());
+                : new MemoryDocValues.Binary(
+                        new ColumnCursor(field.values(), order), field.valueBytes(), field.spillFile());
     }
 
     @Override

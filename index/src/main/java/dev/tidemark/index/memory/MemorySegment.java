@@ -8,6 +8,7 @@ import java.util.Map;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only Lucene segment on the heap, which is searchable without a flush. Opening a reader copies no document:
@@ -16,7 +17,13 @@ import org.apache.lucene.util.BytesRef;
  * <p>One thread at a time uses the segment. Its readers are thread-safe, and run beside that thread without locks.
  */
 public final class MemorySegment {
+    /** The weight of spilled bytes against those of the heap, which keeps the offsets in a spill file within an int. */
+    private static final int SPILLED_BYTES_PER_HEAP_BYTE = 4;
+
     private final Analyzer analyzer;
+    private final Vocabularies vocabularies;
+    private final long initialVocabularyBytes;
+    private final @Nullable SpillFile spillFile;
     private final ArrayAllocator allocator = new ArrayAllocator();
     private final Map<String, MemoryField> fields = new LinkedHashMap<>();
     private final List<MemoryField> documentFields = new ArrayList<>();
@@ -24,7 +31,17 @@ public final class MemorySegment {
     private int docCount;
 
     public MemorySegment(Analyzer analyzer) {
+        this(analyzer, new Vocabularies(), null);
+    }
+
+    /**
+     * With a {@code spillFile}, the segment takes a fifth of the heap and less time per document, but its readers support only one {@link MemoryReader#sortForFlush}, after the last document.
+     */
+    public MemorySegment(Analyzer analyzer, Vocabularies vocabularies, @Nullable SpillFile spillFile) {
         this.analyzer = analyzer;
+        this.vocabularies = vocabularies;
+        this.spillFile = spillFile;
+        initialVocabularyBytes = vocabularies.getAllocatedBytes();
     }
 
     /** Returns the next doc id. */
@@ -32,8 +49,10 @@ public final class MemorySegment {
         return docCount;
     }
 
+    /** Includes the growth of the vocabularies. */
     public long getAllocatedBytes() {
-        return allocator.getAllocatedBytes();
+        long heapBytes = allocator.getAllocatedBytes() + vocabularies.getAllocatedBytes() - initialVocabularyBytes;
+        return spillFile == null ? heapBytes : Math.max(heapBytes, spillFile.getLength() / SPILLED_BYTES_PER_HEAP_BYTE);
     }
 
     /** Uses the next doc id also if it throws; the caller must then treat that id as deleted. */
@@ -41,7 +60,8 @@ public final class MemorySegment {
         int docId = docCount++;
         try {
             for (IndexableField value : document) {
-                MemoryField field = fields.computeIfAbsent(value.name(), name -> new MemoryField(name, allocator));
+                MemoryField field = fields.computeIfAbsent(
+                        value.name(), name -> new MemoryField(name, allocator, vocabularies, spillFile));
                 documentFields.add(field);
                 field.addValue(docId, value, analyzer, batch);
             }

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The terms and postings of one field. An exact lookup uses the hash table; only other uses sort the terms. */
 final class MemoryTerms extends Terms {
-    private final InvertedIndex.View index;
+    private final OccurrenceStore.View index;
     private final IndexOptions options;
     private final DocumentOrder order;
 
-    MemoryTerms(InvertedIndex.View index, IndexOptions options, DocumentOrder order) {
+    MemoryTerms(OccurrenceStore.View index, IndexOptions options, DocumentOrder order) {
         this.index = index;
         this.options = options;
         this.order = order;

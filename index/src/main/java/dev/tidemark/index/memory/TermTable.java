@@ -31,6 +31,14 @@ final class TermTable {
         return termCount;
     }
 
+    /** Points {@code result} at the term, and returns it. */
+    BytesRef getTerm(int termId, BytesRef result) {
+        result.bytes = bytes;
+        result.offset = offsets[termId];
+        result.length = offsets[termId + 1] - result.offset;
+        return result;
+    }
+
     int findTermId(BytesRef term) {
         return slots[findSlot(slots, offsets, bytes, termCount, term, hashTerm(term))] - 1;
     }

@@ -216,7 +216,7 @@ final class CommitKeeper {
                         Commit commit = storage.writeCommit(held.snapshot(), held.state(), replaceable);
                         if (verified) {
                             storage.verifyCommit(commit.id());
-                            storage.warmSnapshot(held.snapshot());
+                            storage.finishBackfill(held.snapshot());
                         }
                         return commit;
                     }

@@ -20,8 +20,8 @@ public interface ShardStorage extends AutoCloseable {
 
     Snapshot openSnapshot(Commit commit) throws IOException;
 
-    /** Prepares the snapshot that ends a backfill for searches, in a bounded time. It changes no result. */
-    default void warmSnapshot(Snapshot snapshot) {}
+    /** Prepares the snapshot that ends a backfill, and its writer, for searches, in a bounded time. It changes no result. */
+    default void finishBackfill(Snapshot snapshot) throws IOException {}
 
     /**
      * Makes a snapshot of one of this storage's writers durable, without blocking that writer.

@@ -2,14 +2,19 @@ package dev.tidemark.index.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.Json;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.record.DocumentRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.index.DirectoryReader;
@@ -20,6 +25,8 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The oracle is the segment that Lucene's own {@link IndexWriter} makes of the same documents. */
 class MemorySegmentTest {
@@ -42,7 +49,7 @@ class MemorySegmentTest {
         // In this order a reader extends the sorted terms of an older reader, and also reduces those of a newer one.
         for (int documentCount : new int[] {1, 40, DOCUMENT_COUNT, 2, 150}) {
             assertThat(ReaderDump.describeReader(readers.get(documentCount - 1)))
-                    .isEqualTo(describeLuceneSegment(documents.subList(0, documentCount), false));
+                    .isEqualTo(describeLuceneSegment(schema, documents.subList(0, documentCount), false));
         }
     }
 
@@ -61,7 +68,7 @@ class MemorySegmentTest {
     void readerIsUnaffectedByConcurrentAppends() throws IOException {
         addDocuments(documents.subList(0, 100));
         MemoryReader reader = segment.openReader();
-        List<String> expected = describeLuceneSegment(documents.subList(0, 100), false);
+        List<String> expected = describeLuceneSegment(schema, documents.subList(0, 100), false);
         CompletableFuture<Void> appends = CompletableFuture.runAsync(() -> {
             for (int round = 0; round < 30; round++) {
                 addDocuments(documents);
@@ -83,8 +90,125 @@ class MemorySegmentTest {
             liveDocuments.add(documents.get(docId));
         }
         List<String> flushed = describeWrittenSegment(
-                true, writer -> writer.addIndexes(segment.openReader().sortForFlush(liveDocs, schema.getIndexSort())));
-        assertThat(flushed).isEqualTo(describeLuceneSegment(liveDocuments, true));
+                schema,
+                true,
+                writer -> writer.addIndexes(segment.openReader().sortForFlush(liveDocs, schema.getIndexSort())));
+        assertThat(flushed).isEqualTo(describeLuceneSegment(schema, liveDocuments, true));
+    }
+
+    @Test
+    void flushOnlySegmentsThatShareVocabulariesEqualLuceneSegments() throws IOException {
+        Vocabularies vocabularies = new Vocabularies();
+        for (List<DocumentRecord.Put> puts :
+                List.of(documents.subList(0, 300), documents.subList(300, 303), documents)) {
+            assertThat(describeFlushOnlySegment(schema, vocabularies, puts))
+                    .isEqualTo(describeLuceneSegment(schema, puts.subList(1, puts.size()), true));
+        }
+    }
+
+    @Test
+    void occurrencesThatSpanPagesEqualThoseOfLucene() throws IOException {
+        List<DocumentRecord.Put> puts = IntStream.range(1, 12)
+                .mapToObj(seqNo -> createPut(seqNo, "english", "w" + seqNo + " the runs b c".repeat(40_000)))
+                .toList();
+        assertThat(describeFlushOnlySegment(schema, new Vocabularies(), puts)
+                        .equals(describeLuceneSegment(schema, puts.subList(1, puts.size()), true)))
+                .isTrue();
+    }
+
+    /** The words have every length around the size of a slot, and include stop words, elisions and capitals. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "standard",
+                "simple",
+                "arabic",
+                "armenian",
+                "basque",
+                "bengali",
+                "brazilian",
+                "bulgarian",
+                "catalan",
+                "cjk",
+                "czech",
+                "danish",
+                "dutch",
+                "english",
+                "estonian",
+                "finnish",
+                "french",
+                "galician",
+                "german",
+                "greek",
+                "hindi",
+                "hungarian",
+                "indonesian",
+                "irish",
+                "italian",
+                "latvian",
+                "lithuanian",
+                "norwegian",
+                "persian",
+                "portuguese",
+                "romanian",
+                "russian",
+                "serbian",
+                "sorani",
+                "spanish",
+                "swedish",
+                "thai",
+                "turkish"
+            })
+    void cachedWordsHaveTheTermsOfTheAnalyzer(String analyzer) throws IOException {
+        Schema language = Schema.of(Layouts.parseLayout(
+                Json.MAPPER.readTree("{\"mappings\": {\"properties\": {\"text\": {\"type\": \"text\", \"analyzer\": \""
+                        + analyzer + "\"}}}}"),
+                null,
+                Settings.DEFAULTS));
+        String text =
+                "The Seller's BIKE'S l'avion L'AVION dell'Arte d'or nAthair tAI h-uile ILIK Istanbul'da und de LA 3.14 1,000 a_b U.S.A. Running RUNNING running Haeuser og en"
+                        + IntStream.rangeClosed(1, 20)
+                                .mapToObj(length -> " " + "internationalizations".substring(0, length) + " "
+                                        + "x".repeat(length) + "ing")
+                                .collect(Collectors.joining());
+        List<DocumentRecord.Put> puts = List.of(
+                createPut(1, "text", "omitted"),
+                createPut(2, "text", List.of(text + " the", "", "the " + text)),
+                createPut(3, "text", text.repeat(3)));
+        assertThat(describeFlushOnlySegment(language, new Vocabularies(), puts))
+                .isEqualTo(describeLuceneSegment(language, puts.subList(1, 3), true));
+        MemorySegment searchable = new MemorySegment(language.getAnalyzer());
+        for (DocumentRecord.Put put : puts) {
+            searchable.addDocument(language.createDocument(put));
+        }
+        assertThat(ReaderDump.describeReader(searchable.openReader()))
+                .isEqualTo(describeLuceneSegment(language, puts, false));
+    }
+
+    private static DocumentRecord.Put createPut(long seqNo, String fieldName, Object value) {
+        return new DocumentRecord.Put(
+                seqNo,
+                RandomDocuments.INDEX_ID,
+                "id-" + seqNo,
+                1,
+                Json.MAPPER.writeValueAsBytes(Map.of(fieldName, value)));
+    }
+
+    /** Omits the first of {@code puts} from the flush. */
+    private static List<String> describeFlushOnlySegment(
+            Schema schema, Vocabularies vocabularies, List<DocumentRecord.Put> puts) throws IOException {
+        try (SpillFile spillFile = new SpillFile(new ByteBuffersDirectory())) {
+            MemorySegment flushOnly = new MemorySegment(schema.getAnalyzer(), vocabularies, spillFile);
+            for (DocumentRecord.Put put : puts) {
+                flushOnly.addDocument(schema.createDocument(put));
+            }
+            FixedBitSet liveDocs = new FixedBitSet(puts.size());
+            liveDocs.set(1, puts.size());
+            return describeWrittenSegment(
+                    schema,
+                    true,
+                    writer -> writer.addIndexes(flushOnly.openReader().sortForFlush(liveDocs, schema.getIndexSort())));
+        }
     }
 
     private void addDocuments(List<DocumentRecord.Put> puts) {
@@ -97,15 +221,17 @@ class MemorySegmentTest {
         }
     }
 
-    private List<String> describeLuceneSegment(List<DocumentRecord.Put> puts, boolean sorted) throws IOException {
-        return describeWrittenSegment(sorted, writer -> {
+    private static List<String> describeLuceneSegment(Schema schema, List<DocumentRecord.Put> puts, boolean sorted)
+            throws IOException {
+        return describeWrittenSegment(schema, sorted, writer -> {
             for (DocumentRecord.Put put : puts) {
                 writer.addDocument(schema.createDocument(put));
             }
         });
     }
 
-    private List<String> describeWrittenSegment(boolean sorted, IOConsumer<IndexWriter> write) throws IOException {
+    private static List<String> describeWrittenSegment(Schema schema, boolean sorted, IOConsumer<IndexWriter> write)
+            throws IOException {
         IndexWriterConfig config = new IndexWriterConfig(schema.getAnalyzer());
         if (sorted) {
             config.setIndexSort(schema.getIndexSort());
