@@ -31,6 +31,7 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     private final Path path;
     private final IndexMetrics metrics;
+    private final MergeSpace mergeSpace;
     private final IOFunction<Path, Directory> directoryFactory;
     private final long bufferBudgetBytes = Runtime.getRuntime().maxMemory() / 8;
 
@@ -52,6 +53,8 @@ public final class LuceneNodeStorage implements NodeStorage {
         this.path = path;
         this.metrics = metrics;
         this.directoryFactory = directoryFactory;
+        // Unlike a FileStore, this reports 0 on an error, which must not end a merge that the writer has registered.
+        mergeSpace = new MergeSpace(() -> path.toFile().getUsableSpace(), () -> backfillCount.get() > 0);
     }
 
     @Override
@@ -97,6 +100,10 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     void warmSegments(ShardId shard, List<LeafReader> segments) {
         segmentWarmer.warmSegments(shard, segments);
+    }
+
+    MergeSpace getMergeSpace() {
+        return mergeSpace;
     }
 
     IndexMetrics getMetrics() {

@@ -86,8 +86,8 @@ final class LuceneWriter implements ShardWriter {
         metrics = node.getMetrics();
         directory = new ScratchDirectory(node.openDirectory(path));
         mergePolicy = new ShardMergePolicy();
-        IndexWriterConfig config =
-                WriterConfigs.createConfig(schema, mergePolicy, segment -> warmSegments(List.of(segment)), failure -> {
+        IndexWriterConfig config = WriterConfigs.createConfig(
+                schema, mergePolicy, node.getMergeSpace(), segment -> warmSegments(List.of(segment)), failure -> {
                     if (!destroyed.get()) {
                         onFailure.accept(failure);
                     }

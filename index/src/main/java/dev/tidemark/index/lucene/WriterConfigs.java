@@ -27,6 +27,7 @@ final class WriterConfigs {
     static IndexWriterConfig createConfig(
             Schema schema,
             MergePolicy mergePolicy,
+            MergeSpace mergeSpace,
             IndexWriter.IndexReaderWarmer mergeWarmer,
             Consumer<Throwable> onMergeFailure) {
 
@@ -34,7 +35,7 @@ final class WriterConfigs {
                 .setCodec(new MergeCodec())
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(mergePolicy)
-                .setMergeScheduler(new BackgroundMergeScheduler(onMergeFailure))
+                .setMergeScheduler(new BackgroundMergeScheduler(mergeSpace, onMergeFailure))
                 // With a warmer, the merge thread opens the new segment, and the next refresh need not read its files.
                 .setMergedSegmentWarmer(mergeWarmer)
                 .setMaxFullFlushMergeWaitMillis(0)
@@ -56,11 +57,14 @@ final class WriterConfigs {
         }
     }
 
-    /** Runs large merges at low priority, and reports a failed merge instead of throwing on its thread. */
+    /** Runs large merges at low priority and within the free disk space, and reports a failed merge instead of throwing on its thread. */
     private static final class BackgroundMergeScheduler extends ConcurrentMergeScheduler {
         private final Consumer<Throwable> onFailure;
 
-        BackgroundMergeScheduler(Consumer<Throwable> onFailure) {
+        private final MergeSpace space;
+
+        BackgroundMergeScheduler(MergeSpace space, Consumer<Throwable> onFailure) {
+            this.space = space;
             this.onFailure = onFailure;
             int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
             setMaxMergesAndThreads(threadCount + MAX_WAITING_MERGE_COUNT, threadCount);
@@ -83,10 +87,18 @@ final class WriterConfigs {
 
         @Override
         protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
-            if (merge.estimatedMergeBytes >= LARGE_MERGE_BYTES) {
-                ThreadPriority.lowerCurrentThread();
+            long byteCount = merge.estimatedMergeBytes;
+            if (byteCount < LARGE_MERGE_BYTES) {
+                super.doMerge(source, merge);
+                return;
             }
-            super.doMerge(source, merge);
+            ThreadPriority.lowerCurrentThread();
+            space.reserveBytes(byteCount, merge::isAborted);
+            try {
+                super.doMerge(source, merge);
+            } finally {
+                space.releaseBytes(byteCount);
+            }
         }
 
         @Override

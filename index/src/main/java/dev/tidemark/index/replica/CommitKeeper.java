@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitKeeper {
     private static final Duration LEASE_DURATION = Duration.ofSeconds(30);
-    private static final int MAX_PROGRESS_INTERVAL_COUNT = 6;
+    private static final int MAX_PROGRESS_INTERVAL_COUNT = 12;
     private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
     private static final Comparator<Commit> AGE_ORDER = Comparator.comparingLong(Commit::getSeqNo)
             .thenComparing(commit -> commit.state().isExact())
@@ -47,7 +47,7 @@ final class CommitKeeper {
     private final List<Commit> obsoleteCommits = new ArrayList<>();
     private final Map<Long, Long> leaseExpiryNanos = new HashMap<>();
     private int runningTaskCount;
-    private int progressCommitCount;
+    private int progressIntervalCount = 1;
     private boolean reachedPoint;
     private boolean writingPoint;
     private boolean writingProgress;
@@ -80,7 +80,7 @@ final class CommitKeeper {
     /** Adds the exact commit that ends a backfill or a copy. No earlier backfill will be resumed. */
     void addRestoredCommit(Commit commit) {
         retireCommits(existing -> !existing.state().isExact());
-        progressCommitCount = 0;
+        progressIntervalCount = 1;
         addCommit(commit);
     }
 
@@ -164,9 +164,10 @@ final class CommitKeeper {
         writingProgress = true;
         writeCommit(held, null, false, commit -> {
             writingProgress = false;
-            // Each commit forces a flush of every indexing thread, so a long backfill commits less often.
-            long intervalCount = Math.min(1 + progressCommitCount++ / 2, MAX_PROGRESS_INTERVAL_COUNT);
-            nextProgressCommitNanos = loop.getNanoTime() + intervalCount * commitIntervalNanos;
+            // Each commit stalls the shard for a flush and leaves a small segment, so a long backfill commits less
+            // often.
+            progressIntervalCount = Math.min(2 * progressIntervalCount, MAX_PROGRESS_INTERVAL_COUNT);
+            nextProgressCommitNanos = loop.getNanoTime() + progressIntervalCount * commitIntervalNanos;
             addCommit(commit);
         });
     }
