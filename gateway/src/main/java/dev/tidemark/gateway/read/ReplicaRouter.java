@@ -35,11 +35,15 @@ final class ReplicaRouter {
 
     void updateStatus(RegionStatus status) {
         Map<ShardId, List<String>> replicas = new HashMap<>();
+        long nowNanos = context.loop().getNanoTime();
         status.replicas().forEach((node, statuses) -> {
             for (ReplicaStatus replica : statuses) {
                 if (replica.getNewestHeldSeqNo() >= status.point().seqNo()) {
                     replicas.computeIfAbsent(replica.shard(), _ -> new ArrayList<>())
                             .add(node);
+                    if (context.endpoint().isResponsive(node)) {
+                        getLoad(node).recordAvailability(nowNanos);
+                    }
                 }
             }
         });
@@ -47,7 +51,8 @@ final class ReplicaRouter {
     }
 
     NodeLoad getLoad(String node) {
-        return loads.computeIfAbsent(node, _ -> new NodeLoad());
+        NodeLoad load = loads.get(node);
+        return load != null ? load : loads.computeIfAbsent(node, _ -> new NodeLoad(context.loop().getNanoTime()));
     }
 
     /** Returns the shards by node, or an empty map if a shard has no replica outside {@code excludedNodes}. */
@@ -82,6 +87,28 @@ final class ReplicaRouter {
             assignment.computeIfAbsent(bestNode, _ -> new ArrayList<>()).add(shard);
         }
         return assignment;
+    }
+
+    /**
+     * Returns the shards, by node, of calls that duplicate a read and whose responses nobody waits for. They warm up and
+     * measure the nodes that are too slow to be chosen, one call at a time.
+     */
+    Map<String, List<ShardId>> assignProbes(Map<String, List<ShardId>> assignment) {
+        Map<String, List<ShardId>> probes = new LinkedHashMap<>();
+        long nowNanos = context.loop().getNanoTime();
+        assignment.forEach((chosenNode, shards) -> {
+            double chosenSlowdown = getLoad(chosenNode).computeSlowdown(nowNanos);
+            for (ShardId shard : shards) {
+                for (String node : currentReplicas.getOrDefault(shard, List.of())) {
+                    if (!assignment.containsKey(node)
+                            && getLoad(node).needsProbe(nowNanos, chosenSlowdown)
+                            && context.endpoint().isResponsive(node)) {
+                        probes.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard);
+                    }
+                }
+            }
+        });
+        return probes;
     }
 
     private List<String> listPlacedNodes(Catalog catalog, ShardId shard) {

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.read;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Catalog;
@@ -82,23 +83,27 @@ record ScatterSession(
                 return responses;
             });
         }
+        if (excludedNodes.isEmpty()) {
+            router.assignProbes(assignment)
+                    .forEach((node, probedShards) -> startCall(node, requestFactory.apply(probedShards), null));
+        }
         return gathered;
     }
 
-    private <R> CompletableFuture<R> startCall(String node, Request<R> request, Runnable hedge) {
+    private <R> CompletableFuture<R> startCall(String node, Request<R> request, @Nullable Runnable hedge) {
         NodeLoad load = router.getLoad(node);
-        load.startCall();
         long startNanos = context.loop().getNanoTime();
+        load.startCall(startNanos);
         CompletableFuture<R> response = context.endpoint()
                 .call(new Address(node, Role.INDEX), Lane.REQUEST, request, CALL_TIMEOUT)
                 .copy();
         monitor.watchCall(node, response, hedge);
-        return response.whenComplete((_, failure) -> load.finishCall(
-                startNanos,
-                context.loop().getNanoTime(),
-                failure != null
-                        && Futures.unwrapFailure(failure) instanceof ApiException error
-                        && error.getStatus() == OVERLOADED_STATUS));
+        return response.whenComplete((_, failure) ->
+                load.finishCall(startNanos, context.loop().getNanoTime(), failure != null && isRefusal(failure)));
+    }
+
+    private static boolean isRefusal(Throwable failure) {
+        return !(Futures.unwrapFailure(failure) instanceof ApiException error) || error.getStatus() == OVERLOADED_STATUS;
     }
 
     /** Returns the {@link ApiException} that every replica would give, or else a failure of this node only. */

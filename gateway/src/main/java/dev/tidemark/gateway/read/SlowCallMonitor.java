@@ -27,10 +27,10 @@ final class SlowCallMonitor {
         final String node;
         final long startNanoTime;
         final CompletableFuture<?> response;
-        final Runnable hedge;
-        boolean hedged;
+        /** Null once it has run. */
+        @Nullable Runnable hedge;
 
-        WatchedCall(String node, long startNanoTime, CompletableFuture<?> response, Runnable hedge) {
+        WatchedCall(String node, long startNanoTime, CompletableFuture<?> response, @Nullable Runnable hedge) {
             this.node = node;
             this.startNanoTime = startNanoTime;
             this.response = response;
@@ -50,8 +50,8 @@ final class SlowCallMonitor {
         context.loop().schedulePeriodically(SWEEP_INTERVAL, this::sweepCalls);
     }
 
-    /** Runs {@code hedge} once if {@code response} is slow, and fails {@code response} if the node stays silent. */
-    void watchCall(String node, CompletableFuture<?> response, Runnable hedge) {
+    /** Runs {@code hedge}, if there is one, once if {@code response} is slow, and fails {@code response} if the node stays silent. */
+    void watchCall(String node, CompletableFuture<?> response, @Nullable Runnable hedge) {
         calls.add(new WatchedCall(node, context.loop().getNanoTime(), response, hedge));
     }
 
@@ -65,10 +65,11 @@ final class SlowCallMonitor {
                 hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGES_PER_COMPLETED_CALL);
             } else if (ageNanos >= HEDGE_DELAY_NANOS) {
                 boolean responsive = context.endpoint().isResponsive(call.node);
-                if (!call.hedged && (!responsive || hedgeBudget >= 1)) {
+                Runnable hedge = call.hedge;
+ if (hedge != null && (!responsive || hedgeBudget >= 1)) {
                     hedgeBudget -= responsive ? 1 : 0;
-                    call.hedged = true;
-                    call.hedge.run();
+                    call.hedge = null;
+ hedge.run();
                 } else if (!responsive && ageNanos >= ABANDON_DELAY_NANOS) {
                     call.response.completeExceptionally(
                             new ReplicaUnavailableException("node [" + call.node + "] is not responding"));

@@ -1,5 +1,12 @@
 package dev.tidemark.gateway.read;
 
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.record.Tick;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.ApiException;
@@ -59,15 +66,9 @@ class ScatterSessionTest {
         Map<String, Integer> delayMillis = new HashMap<>(Map.of("a", 1, "b", 30));
         List<String> calledNodes = new ArrayList<>();
         for (String node : INDEX_NODES) {
-            RoleContext index = network.startRole(node, Role.INDEX, Settings.DEFAULTS);
-            index.endpoint().onRequest(ShardRequest.class, index.loop(), (_, _) -> {
+            startIndexNode(network, node, () -> {
                 calledNodes.add(node);
-                CompletableFuture<Acknowledgement> response = new CompletableFuture<>();
-                index.loop()
-                        .schedule(
-                                Duration.ofMillis(delayMillis.getOrDefault(node, 1)),
-                                () -> response.complete(new Acknowledgement()));
-                return response;
+                return delayMillis.getOrDefault(node, 1);
             });
         }
         RoleContext context = network.startRole("gateway", Role.GATEWAY, Settings.DEFAULTS);
@@ -85,6 +86,61 @@ class ScatterSessionTest {
         calledNodes.clear();
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(Collections.frequency(calledNodes, "b")).isGreaterThan(calledNodes.size() / 3);
+    }
+
+    @Test
+    void warmsUpARestartedReplicaWithoutDelayingAnyRead() {
+        Simulation simulation = new Simulation(1);
+        SimulatedNetwork network = new SimulatedNetwork(simulation, TOPOLOGY);
+        List<String> calledNodes = new ArrayList<>();
+        AtomicInteger coldCallCount = new AtomicInteger();
+        for (String node : INDEX_NODES) {
+            startIndexNode(network, node, () -> {
+                calledNodes.add(node);
+                return node.equals("b") && coldCallCount.getAndDecrement() > 0 ? 100 : 1;
+            });
+        }
+        RoleContext context = network.startRole("gateway", Role.GATEWAY, Settings.DEFAULTS);
+        ReplicaRouter router = new ReplicaRouter(context);
+        List<String> currentNodes = new ArrayList<>(INDEX_NODES);
+        context.loop().schedulePeriodically(Duration.ofMillis(100), () -> router.updateStatus(createStatus(currentNodes)));
+        ScatterSession session = new ScatterSession(context, router, new SlowCallMonitor(context), 5, CATALOG, () -> {});
+        List<Duration> latencies = new ArrayList<>();
+        context.loop().schedulePeriodically(Duration.ofMillis(1), () -> {
+            long startNanos = context.loop().getNanoTime();
+            session.scatter(INDEX.listShards(GENERATION), _ -> new ShardRequest())
+                    .thenRun(() -> latencies.add(Duration.ofNanos(context.loop().getNanoTime() - startNanos)));
+        });
+        simulation.runFor(Duration.ofSeconds(1));
+        currentNodes.remove("b");
+        simulation.runFor(Duration.ofSeconds(3));
+
+        coldCallCount.set(30);
+        currentNodes.add("b");
+        simulation.runFor(Duration.ofSeconds(6));
+        assertThat(Collections.max(latencies)).isLessThan(Duration.ofMillis(50));
+        calledNodes.clear();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(calledNodes).hasSizeLessThan(1_050);
+        assertThat(Collections.frequency(calledNodes, "b")).isGreaterThan(calledNodes.size() / 3);
+    }
+
+    private static void startIndexNode(SimulatedNetwork network, String node, IntSupplier delayMillis) {
+        RoleContext index = network.startRole(node, Role.INDEX, Settings.DEFAULTS);
+        index.endpoint().onRequest(ShardRequest.class, index.loop(), (_, _) -> {
+            CompletableFuture<Acknowledgement> response = new CompletableFuture<>();
+            index.loop().schedule(Duration.ofMillis(delayMillis.getAsInt()), () -> response.complete(new Acknowledgement()));
+            return response;
+        });
+    }
+
+    private static RegionStatus createStatus(List<String> currentNodes) {
+        ReplicaStatus replica = new ReplicaStatus(
+                INDEX.listShards(GENERATION).getFirst(), ReplicaStatus.State.FOLLOWING, List.of(), 0, 0, 0, 0, 0, null);
+        Map<String, List<ReplicaStatus>> replicas = new TreeMap<>();
+        currentNodes.forEach(node -> replicas.put(node, List.of(replica)));
+        LinkStatus link = new LinkStatus(null, null, List.of(), 5, 0, 0, 0, false);
+return new RegionStatus("eu", "a", Tick.ZERO, 0L, Map.of(), link, replicas, List.of());
     }
 
     @ParameterizedTest

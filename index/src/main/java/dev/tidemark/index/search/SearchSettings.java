@@ -8,7 +8,7 @@ public final class SearchSettings {
     /** Search threads per index node; 0 means one per processor. */
     public static final Setting<Integer> THREAD_COUNT = Setting.ofInt("search.threads", 0, 0);
 
-    public static final Setting<Integer> QUEUE_SIZE = Setting.ofInt("search.queue_size", 1_000, 1);
+    public static final Setting<Integer> QUEUE_SIZE = Setting.ofInt("search.queue_size", 4_000, 1);
 
     /** The longest time that a search spends on an index node, queueing included. A request can only lower it. */
     public static final Setting<Duration> TIMEOUT = Setting.ofDuration("search.timeout", "30s");

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.client;
 
+import dev.tidemark.transport.netty.Sockets;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
@@ -11,7 +12,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -44,6 +44,14 @@ final class ConnectionPool {
     private static final int MAX_RESPONSE_BYTES = 512 << 20;
     private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
+    /**
+     * A TLS handshake costs as much as dozens of requests. After a stall, a connection for each overdue request would
+     * prolong the stall, so connections are opened at this interval once a burst of them has been used.
+     */
+    private static final long CONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    private static final int CONNECT_BURST_COUNT = 32;
+
     private final EventLoop loop;
     private final URI gateway;
     private final int port;
@@ -55,6 +63,8 @@ final class ConnectionPool {
     private final SequencedSet<Exchange> queuedExchanges = new LinkedHashSet<>();
     private int connectionCount;
     private int connectingCount;
+    private long nextConnectNanos = System.nanoTime() - CONNECT_BURST_COUNT * CONNECT_INTERVAL_NANOS;
+    private volatile boolean connectScheduled;
     private boolean closed;
 
     ConnectionPool(EventLoop loop, URI gateway, Credentials credentials, int connectionLimit) {
@@ -93,6 +103,11 @@ final class ConnectionPool {
         }
     }
 
+    /** Returns whether requests wait because connections are opened at the highest rate. */
+    boolean isBacklogged() {
+        return connectScheduled;
+    }
+
     void close() {
         loop.execute(() -> {
             closed = true;
@@ -116,14 +131,31 @@ final class ConnectionPool {
     }
 
     private void connectIfNeeded() {
-        if (closed || connectionCount >= connectionLimit || connectingCount >= queuedExchanges.size()) {
-            return;
+        while (!connectScheduled && !closed && connectionCount < connectionLimit && connectingCount < queuedExchanges.size()) {
+            long nowNanos = System.nanoTime();
+            long delayNanos = Math.max(nextConnectNanos - nowNanos, -CONNECT_BURST_COUNT * CONNECT_INTERVAL_NANOS);
+            if (delayNanos > 0) {
+                connectScheduled = true;
+                loop.schedule(
+                        () -> {
+                            connectScheduled = false;
+                            connectIfNeeded();
+                        },
+                        delayNanos,
+                        TimeUnit.NANOSECONDS);
+            } else {
+                nextConnectNanos = nowNanos + delayNanos + CONNECT_INTERVAL_NANOS;
+                openConnection();
+            }
         }
+    }
+
+    private void openConnection() {
         connectionCount++;
         connectingCount++;
         new Bootstrap()
                 .group(loop)
-                .channel(NioSocketChannel.class)
+                .channel(Sockets.getChannelType())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(new ChannelInitializer<>() {
                     @Override
@@ -153,6 +185,8 @@ final class ConnectionPool {
         Connection connection = result.isSuccess() ? channel.pipeline().get(Connection.class) : null;
         if (connection == null) {
             connectionCount--;
+            // Only handshakes are rate-limited: requests to a gateway that refuses connections must fail without delay.
+            nextConnectNanos -= CONNECT_INTERVAL_NANOS;
             failQueuedExchanges(result.isSuccess() ? "connection closed" : describeCause(result.cause()));
             return;
         }

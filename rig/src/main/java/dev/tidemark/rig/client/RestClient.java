@@ -1,5 +1,6 @@
 package dev.tidemark.rig.client;
 
+import dev.tidemark.transport.netty.Sockets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -22,8 +23,7 @@ public final class RestClient implements AutoCloseable {
     private final List<ConnectionPool> allPools = new CopyOnWriteArrayList<>();
 
     public RestClient(int threadCount, Credentials credentials) {
-        this.eventLoops = new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory("rest-client", true), NioIoHandler.newFactory());
+        this.eventLoops = Sockets.createEventLoopGroup("rest-client", threadCount);
         this.threadCount = threadCount;
         this.credentials = credentials;
     }

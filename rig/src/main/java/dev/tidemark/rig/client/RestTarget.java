@@ -9,7 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Equivalent gateways, used in round-robin order. A request that could not be sent to one gateway goes to the next;
+ * Equivalent gateways, used in round-robin order, except for those at which requests wait for a connection. A request that could not be sent to one gateway goes to the next;
  * one that may have arrived is never resent, except by {@link #executeWithRetries}. Thread-safe.
  */
 public final class RestTarget {
@@ -30,8 +30,20 @@ public final class RestTarget {
     public CompletableFuture<RestResponse> send(RestRequest request) {
         CompletableFuture<RestResponse> result = new CompletableFuture<>();
         long deadlineNanos = System.nanoTime() + request.timeout().toNanos();
-        sendToPool(request, nextPoolIndex.getAndIncrement(), gatewayCount, deadlineNanos, result);
+        sendToPool(request, selectPoolIndex(), gatewayCount, deadlineNanos, result);
         return result;
+    }
+
+    private int selectPoolIndex() {
+        int poolIndex = nextPoolIndex.getAndIncrement();
+        for (int i = 0; i < gatewayCount && getPool(poolIndex).isBacklogged(); i++) {
+            poolIndex = nextPoolIndex.getAndIncrement();
+        }
+        return poolIndex;
+    }
+
+    private ConnectionPool getPool(int poolIndex) {
+        return pools.get(Math.floorMod(poolIndex, pools.size()));
     }
 
     private void sendToPool(
@@ -40,8 +52,7 @@ public final class RestTarget {
             int attemptCount,
             long deadlineNanos,
             CompletableFuture<RestResponse> result) {
-        ConnectionPool pool = pools.get(Math.floorMod(poolIndex, pools.size()));
-        pool.submit(request, deadlineNanos, result::complete, failure -> {
+        getPool(poolIndex).submit(request, deadlineNanos, result::complete, failure -> {
             if (failure.isOutcomeUnknown() || attemptCount == 1 || System.nanoTime() - deadlineNanos >= 0) {
                 result.completeExceptionally(failure);
             } else {

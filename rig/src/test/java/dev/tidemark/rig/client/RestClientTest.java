@@ -1,5 +1,7 @@
 package dev.tidemark.rig.client;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -72,6 +74,20 @@ class RestClientTest {
             assertThat(response.headers().get("Key")).isEqualTo("Bearer key");
         }
         assertThat(requestCount).hasValue(100);
+    }
+
+    @Test
+    void limitsTheRateOfNewConnectionsToAStalledGateway() {
+        RestTarget target = client.openTarget(url);
+        RestRequest request = RestRequest.create("POST", "/hang", "{}").withTimeout(Duration.ofSeconds(1));
+        long startNanos = System.nanoTime();
+        CompletableFuture.allOf(Stream.generate(() -> target.send(request).exceptionally(_ -> null))
+                        .limit(2_000)
+                        .toArray(CompletableFuture[]::new))
+                .join();
+        long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
+        // Each of the two I/O threads opens a burst of 33 connections, and then one every 40 ms.
+        assertThat((long) requestCount.get()).isBetween(1L, 2 * (33 + elapsedMillis / 40));
     }
 
     @Test
