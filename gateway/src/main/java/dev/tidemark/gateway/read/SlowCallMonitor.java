@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.read;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Iterator;

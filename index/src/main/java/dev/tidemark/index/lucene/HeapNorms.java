@@ -42,6 +42,7 @@ final class HeapNorms extends NormsProducer {
     @Override
     public void close() {}
 
+    /** Every document has a value. The postings writer reads only those of documents with tokens. */
     private static final class Cursor extends NumericDocValues {
         private final byte[] values;
         private int docId = -1;
@@ -58,7 +59,7 @@ final class HeapNorms extends NormsProducer {
         @Override
         public boolean advanceExact(int target) {
             docId = target;
-            return values[target] != 0;
+            return true;
         }
 
         @Override
@@ -73,12 +74,7 @@ final class HeapNorms extends NormsProducer {
 
         @Override
         public int advance(int target) {
-            for (int candidate = target; candidate < values.length; candidate++) {
-                if (advanceExact(candidate)) {
-                    return candidate;
-                }
-            }
-            docId = NO_MORE_DOCS;
+            docId = target < values.length ? target : NO_MORE_DOCS;
             return docId;
         }
 

@@ -1,11 +1,12 @@
 package dev.tidemark.index.memory;
 
+import org.apache.lucene.index.SortedNumericDocValues;
 import java.util.Arrays;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.LongsRef;
 
 /** Iterates over the documents of a reader that have values in a column. */
-final class ColumnCursor extends DocIdSetIterator {
+final class ColumnCursor extends SortedNumericDocValues {
     private final LongColumn.View column;
     private final int docCount;
     private int docId = -1;
@@ -20,7 +21,8 @@ final class ColumnCursor extends DocIdSetIterator {
         docCount = order.getDocCount();
     }
 
-    boolean advanceExact(int target) {
+    @Override
+public boolean advanceExact(int target) {
         docId = target;
         readCount = 0;
 
@@ -29,7 +31,8 @@ final class ColumnCursor extends DocIdSetIterator {
         return valueCount > 0;
     }
 
-    int getValueCount() {
+    @Override
+public int docValueCount() {
         return valueCount;
     }
 
@@ -39,7 +42,8 @@ final class ColumnCursor extends DocIdSetIterator {
     }
 
     /** Returns the values of the current document one by one, ascending. */
-    long readNextSortedValue() {
+    @Override
+public long nextValue() {
         if (valueCount == 1) {
             return getValue(0);
         }

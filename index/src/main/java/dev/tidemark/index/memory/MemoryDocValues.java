@@ -1,6 +1,8 @@
 package dev.tidemark.index.memory;
 
 import java.io.IOException;
+import org.apache.lucene.search.SortedNumericSelector;
+import org.apache.lucene.search.SortField;
 import java.util.Arrays;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.NumericDocValues;
@@ -10,46 +12,13 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** Adapts a {@link ColumnCursor} to each of Lucene's doc-values classes, which share no base class that it can extend. */
+/** Adapts a {@link ColumnCursor} to Lucene's other doc-values classes, which share no public base class. */
 final class MemoryDocValues {
     private MemoryDocValues() {}
 
-    static final class Numeric extends NumericDocValues {
-        private final ColumnCursor cursor;
-
-        Numeric(ColumnCursor cursor) {
-            this.cursor = cursor;
-        }
-
-        @Override
-        public long longValue() {
-            return cursor.getValue(0);
-        }
-
-        @Override
-        public boolean advanceExact(int target) {
-            return cursor.advanceExact(target);
-        }
-
-        @Override
-        public int docID() {
-            return cursor.docID();
-        }
-
-        @Override
-        public int nextDoc() {
-            return advance(docID() + 1);
-        }
-
-        @Override
-        public int advance(int target) {
-            return cursor.advance(target);
-        }
-
-        @Override
-        public long cost() {
-            return cursor.cost();
-        }
+    /** The column has at most one value per document. */
+    static NumericDocValues createNumeric(ColumnCursor cursor) {
+        return SortedNumericSelector.wrap(cursor, SortedNumericSelector.Type.MIN, SortField.Type.LONG);
     }
 
     static final class Binary extends BinaryDocValues {
@@ -74,49 +43,6 @@ final class MemoryDocValues {
                 spillFile.readValue((int) (range >>> Integer.SIZE), (int) range, value);
             }
             return value;
-        }
-
-        @Override
-        public boolean advanceExact(int target) {
-            return cursor.advanceExact(target);
-        }
-
-        @Override
-        public int docID() {
-            return cursor.docID();
-        }
-
-        @Override
-        public int nextDoc() {
-            return advance(docID() + 1);
-        }
-
-        @Override
-        public int advance(int target) {
-            return cursor.advance(target);
-        }
-
-        @Override
-        public long cost() {
-            return cursor.cost();
-        }
-    }
-
-    static final class SortedNumeric extends SortedNumericDocValues {
-        private final ColumnCursor cursor;
-
-        SortedNumeric(ColumnCursor cursor) {
-            this.cursor = cursor;
-        }
-
-        @Override
-        public int docValueCount() {
-            return cursor.getValueCount();
-        }
-
-        @Override
-        public long nextValue() {
-            return cursor.readNextSortedValue();
         }
 
         @Override
@@ -211,7 +137,7 @@ final class MemoryDocValues {
         }
 
         private void readOrdinals() {
-            int valueCount = cursor.getValueCount();
+            int valueCount = cursor.docValueCount();
             int[] ordinalsByTermId = terms.getOrdinals();
             ordinals = ArrayUtil.growNoCopy(ordinals, valueCount);
             for (int index = 0; index < valueCount; index++) {

@@ -105,7 +105,7 @@ final class MemoryPoints extends PointValues {
             visitor.grow((int) size());
             ColumnCursor cursor = new ColumnCursor(column, order);
             while (cursor.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-                for (int index = 0; index < cursor.getValueCount(); index++) {
+                for (int index = 0; index < cursor.docValueCount(); index++) {
                     visitor.visit(cursor.docID());
                 }
             }
@@ -128,7 +128,7 @@ final class MemoryPoints extends PointValues {
             }
             ColumnCursor cursor = new ColumnCursor(column, order);
             while (cursor.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-                for (int index = 0; index < cursor.getValueCount(); index++) {
+                for (int index = 0; index < cursor.docValueCount(); index++) {
                     BitUtil.VH_LE_LONG.set(point, 0, cursor.getValue(index));
                     visitor.visit(cursor.docID(), point);
                 }

@@ -78,13 +78,13 @@ public final class MemoryReader extends LeafReader {
         MemoryField.View field = fields.get(name);
         return field == null || !field.info().hasNorms()
                 ? null
-                : new MemoryDocValues.Numeric(new ColumnCursor(field.norms(), order));
+                : MemoryDocValues.createNumeric(new ColumnCursor(field.norms(), order));
     }
 
     @Override
     public @Nullable NumericDocValues getNumericDocValues(String name) {
         MemoryField.View field = findField(name, DocValuesType.NUMERIC);
-        return field == null ? null : new MemoryDocValues.Numeric(new ColumnCursor(field.values(), order));
+        return field == null ? null : MemoryDocValues.createNumeric(new ColumnCursor(field.values(), order));
     }
 
     @Override
@@ -104,8 +104,8 @@ public final class MemoryReader extends LeafReader {
         }
         ColumnCursor cursor = new ColumnCursor(field.values(), order);
         return field.values().getValueCount() == field.values().docCount()
-                ? DocValues.singleton(new MemoryDocValues.Numeric(cursor))
-                : new MemoryDocValues.SortedNumeric(cursor);
+                ? DocValues.singleton(MemoryDocValues.createNumeric(cursor))
+                : cursor;
     }
 
     @Override
