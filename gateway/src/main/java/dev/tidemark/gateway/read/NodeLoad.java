@@ -70,7 +70,7 @@ final class NodeLoad {
 
     /** A node that stalls, as in a garbage collection, counts as slow before any of its calls has ended. */
     synchronized double computeSlowdown(long nowNanos) {
-        long stallNanos = callCount == 0 ? 0 : Math.min(nowNanos - lastProgressNanos, MAX_SAMPLE_NANOS);
+        double stallNanos = callCount == 0 ? 0 : Math.min(nowNanos - lastProgressNanos, MAX_SAMPLE_NANOS);
         return 1 + Math.max(estimateLatency(nowNanos), stallNanos) / BASE_LATENCY_NANOS;
     }
 

@@ -52,7 +52,9 @@ final class ReplicaRouter {
 
     NodeLoad getLoad(String node) {
         NodeLoad load = loads.get(node);
-        return load != null ? load : loads.computeIfAbsent(node, _ -> new NodeLoad(context.loop().getNanoTime()));
+        return load != null
+                ? load
+                : loads.computeIfAbsent(node, _ -> new NodeLoad(context.loop().getNanoTime()));
     }
 
     /** Returns the shards by node, or an empty map if a shard has no replica outside {@code excludedNodes}. */

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.read;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Catalog;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls of one attempt of a read, with failover and hedging between replicas. Thread-safe.
@@ -103,7 +103,8 @@ record ScatterSession(
     }
 
     private static boolean isRefusal(Throwable failure) {
-        return !(Futures.unwrapFailure(failure) instanceof ApiException error) || error.getStatus() == OVERLOADED_STATUS;
+        return !(Futures.unwrapFailure(failure) instanceof ApiException error)
+                || error.getStatus() == OVERLOADED_STATUS;
     }
 
     /** Returns the {@link ApiException} that every replica would give, or else a failure of this node only. */

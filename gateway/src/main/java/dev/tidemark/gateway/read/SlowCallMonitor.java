@@ -1,12 +1,12 @@
 package dev.tidemark.gateway.read;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a call to an index node is hedged or abandoned. One sweep replaces a timer per call. The gateway's
@@ -29,7 +29,8 @@ final class SlowCallMonitor {
         final long startNanoTime;
         final CompletableFuture<?> response;
         /** Null once it has run. */
-        @Nullable Runnable hedge;
+        @Nullable
+        Runnable hedge;
 
         WatchedCall(String node, long startNanoTime, CompletableFuture<?> response, @Nullable Runnable hedge) {
             this.node = node;
@@ -67,10 +68,10 @@ final class SlowCallMonitor {
             } else if (ageNanos >= HEDGE_DELAY_NANOS) {
                 boolean responsive = context.endpoint().isResponsive(call.node);
                 Runnable hedge = call.hedge;
- if (hedge != null && (!responsive || hedgeBudget >= 1)) {
+                if (hedge != null && (!responsive || hedgeBudget >= 1)) {
                     hedgeBudget -= responsive ? 1 : 0;
                     call.hedge = null;
- hedge.run();
+                    hedge.run();
                 } else if (!responsive && ageNanos >= ABANDON_DELAY_NANOS) {
                     call.response.completeExceptionally(
                             new ReplicaUnavailableException("node [" + call.node + "] is not responding"));

@@ -1,14 +1,10 @@
 package dev.tidemark.gateway.read;
 
-import dev.tidemark.channel.uplink.LinkStatus;
-import dev.tidemark.channel.readpoint.RegionStatus;
-import dev.tidemark.channel.readpoint.ReplicaStatus;
-import dev.tidemark.core.record.Tick;
-import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
@@ -19,6 +15,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.ShardViews;
 import dev.tidemark.transport.Acknowledgement;
 import dev.tidemark.transport.Request;
@@ -31,8 +28,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,8 +103,10 @@ class ScatterSessionTest {
         RoleContext context = network.startRole("gateway", Role.GATEWAY, Settings.DEFAULTS);
         ReplicaRouter router = new ReplicaRouter(context);
         List<String> currentNodes = new ArrayList<>(INDEX_NODES);
-        context.loop().schedulePeriodically(Duration.ofMillis(100), () -> router.updateStatus(createStatus(currentNodes)));
-        ScatterSession session = new ScatterSession(context, router, new SlowCallMonitor(context), 5, CATALOG, () -> {});
+        context.loop()
+                .schedulePeriodically(Duration.ofMillis(100), () -> router.updateStatus(createStatus(currentNodes)));
+        ScatterSession session =
+                new ScatterSession(context, router, new SlowCallMonitor(context), 5, CATALOG, () -> {});
         List<Duration> latencies = new ArrayList<>();
         context.loop().schedulePeriodically(Duration.ofMillis(1), () -> {
             long startNanos = context.loop().getNanoTime();
@@ -129,7 +131,9 @@ class ScatterSessionTest {
         RoleContext index = network.startRole(node, Role.INDEX, Settings.DEFAULTS);
         index.endpoint().onRequest(ShardRequest.class, index.loop(), (_, _) -> {
             CompletableFuture<Acknowledgement> response = new CompletableFuture<>();
-            index.loop().schedule(Duration.ofMillis(delayMillis.getAsInt()), () -> response.complete(new Acknowledgement()));
+            index.loop()
+                    .schedule(
+                            Duration.ofMillis(delayMillis.getAsInt()), () -> response.complete(new Acknowledgement()));
             return response;
         });
     }
@@ -140,7 +144,7 @@ class ScatterSessionTest {
         Map<String, List<ReplicaStatus>> replicas = new TreeMap<>();
         currentNodes.forEach(node -> replicas.put(node, List.of(replica)));
         LinkStatus link = new LinkStatus(null, null, List.of(), 5, 0, 0, 0, false);
-return new RegionStatus("eu", "a", Tick.ZERO, 0L, Map.of(), link, replicas, List.of());
+        return new RegionStatus("eu", "a", Tick.ZERO, 0L, Map.of(), link, replicas, List.of());
     }
 
     @ParameterizedTest

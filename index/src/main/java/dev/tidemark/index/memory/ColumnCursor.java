@@ -1,8 +1,7 @@
 package dev.tidemark.index.memory;
 
-import org.apache.lucene.index.SortedNumericDocValues;
 import java.util.Arrays;
-import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.LongsRef;
 
 /** Iterates over the documents of a reader that have values in a column. */
@@ -22,7 +21,7 @@ final class ColumnCursor extends SortedNumericDocValues {
     }
 
     @Override
-public boolean advanceExact(int target) {
+    public boolean advanceExact(int target) {
         docId = target;
         readCount = 0;
 
@@ -32,7 +31,7 @@ public boolean advanceExact(int target) {
     }
 
     @Override
-public int docValueCount() {
+    public int docValueCount() {
         return valueCount;
     }
 
@@ -43,7 +42,7 @@ public int docValueCount() {
 
     /** Returns the values of the current document one by one, ascending. */
     @Override
-public long nextValue() {
+    public long nextValue() {
         if (valueCount == 1) {
             return getValue(0);
         }

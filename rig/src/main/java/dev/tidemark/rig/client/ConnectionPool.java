@@ -131,7 +131,10 @@ final class ConnectionPool {
     }
 
     private void connectIfNeeded() {
-        while (!connectScheduled && !closed && connectionCount < connectionLimit && connectingCount < queuedExchanges.size()) {
+        while (!connectScheduled
+                && !closed
+                && connectionCount < connectionLimit
+                && connectingCount < queuedExchanges.size()) {
             long nowNanos = System.nanoTime();
             long delayNanos = Math.max(nextConnectNanos - nowNanos, -CONNECT_BURST_COUNT * CONNECT_INTERVAL_NANOS);
             if (delayNanos > 0) {

@@ -179,7 +179,11 @@ final class ClusterLauncher {
         options.addAll(
                 LocalCluster.IS_SMALL_MACHINE
                         ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:MetaspaceSize=256m")
-                        : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=30", "--add-modules=jdk.incubator.vector"));
+                        : List.of(
+                                "-XX:+UseG1GC",
+                                "-XX:MaxGCPauseMillis=30",
+                                "-XX:+UseTransparentHugePages",
+                                "--add-modules=jdk.incubator.vector"));
         String userOptions =
                 System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
         if (!userOptions.isEmpty()) {
