@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Spreads an index node's subscriptions over the relays that are current. Its state is confined to the event loop. */
+/** Subscribes an index node's shards to the best current relay by {@link RelayAssignment}. Its state is confined to the event loop. */
 public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RelayChannelClient.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -35,6 +35,9 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     /** A backfill costs far more than waiting this long for a relay that restarts or lags, and may get the position. */
     private static final long RESTART_GRACE_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** A shard returns to a better relay after one to two times this, so that a restarted relay is loaded gradually. */
+    private static final long RETURN_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+
     private final RoleContext context;
     private final Subscriber subscriber;
     private final long totalWindowBytes = Runtime.getRuntime().maxMemory() / 8;
@@ -42,11 +45,13 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private final ProgressTracker progress;
     private final List<EventLoop.Timer> timers;
     private List<Source> liveRelays = List.of();
+    private RelayAssignment assignment;
 
     private RelayChannelClient(RoleContext context) {
         this.context = context;
         this.progress = new ProgressTracker(context.loop());
         subscriber = new Subscriber(context);
+        assignment = RelayAssignment.assignRelays(context.getTopology(), context.node());
         timers = List.of(
                 context.loop()
                         .schedulePeriodically(POLL_INTERVAL, () -> subscriber.pollSources(listRelays(), Role.RELAY)),
@@ -74,6 +79,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     }
 
     private void updateSubscriptions() {
+        assignment = RelayAssignment.assignRelays(context.getTopology(), context.node());
         liveRelays = subscriber.listLiveSources(listRelays(), Role.RELAY);
         progress.selectCurrent(liveRelays, 0, context.loop().getNanoTime());
         List.copyOf(subscriptions).forEach(ShardSubscription::updateRelay);
@@ -92,6 +98,8 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
         private History history;
         private @Nullable InboundStream stream;
         private long gaplessNanos = context.loop().getNanoTime();
+        private long bestRelayNanos = gaplessNanos;
+        private long returnDelayNanos;
         private boolean atGap;
         private boolean fetchingStartPoint;
         private boolean historyMismatch;
@@ -167,7 +175,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
             }
             atGap = nowNanos - gaplessNanos > context.loop().scaleTimeout(GAP_DELAY_NANOS);
             if (!candidates.isEmpty()) {
-                subscribeToAny(candidates);
+                subscribeToBest(candidates, nowNanos);
             } else if (nowNanos - gaplessNanos
                     > (isAnyRelayRestarting()
                                     || compatible.stream()
@@ -200,16 +208,34 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
                     .anyMatch(node -> subscriber.getSilenceNanos(node, Role.RELAY) < RESTART_GRACE_NANOS);
         }
 
-        private void subscribeToAny(List<Source> candidates) {
+        private void subscribeToBest(List<Source> candidates, long nowNanos) {
+            int bestRank = candidates.stream()
+                    .mapToInt(relay -> getRank(relay.address()))
+                    .min()
+                    .orElseThrow();
             InboundStream open = stream;
-            boolean usable = open != null
+            if (open != null
                     && !open.isClosed()
-                    && candidates.stream().anyMatch(relay -> relay.address().equals(open.getSource()));
-            if (!usable && !closed) {
-                closeStream();
-                Source relay = candidates.get(context.random().nextInt(candidates.size()));
-                stream = subscriber.openStream(relay.address(), seqNo, history, filter, this);
+                    && candidates.stream().anyMatch(relay -> relay.address().equals(open.getSource()))) {
+                bestRelayNanos = getRank(open.getSource()) == bestRank ? nowNanos : bestRelayNanos;
+                if (nowNanos - bestRelayNanos < returnDelayNanos) {
+                    return;
+                }
             }
+            if (!closed) {
+                closeStream();
+                List<Source> best = candidates.stream()
+                        .filter(relay -> getRank(relay.address()) == bestRank)
+                        .toList();
+                Source relay = best.get(context.random().nextInt(best.size()));
+                stream = subscriber.openStream(relay.address(), seqNo, history, filter, this);
+                bestRelayNanos = nowNanos;
+                returnDelayNanos = context.random().nextLong(RETURN_DELAY_NANOS, 2 * RETURN_DELAY_NANOS);
+            }
+        }
+
+        private int getRank(Address relay) {
+            return assignment.getRank(relay.node());
         }
 
         private void restartAfterGap(Address relay) {

@@ -21,6 +21,9 @@ import dev.tidemark.transport.simulation.FaultyDisk;
 import dev.tidemark.transport.simulation.SimulatedDisk;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +47,7 @@ public final class SimulatedChannel {
     private final Map<String, RelayRole> relays = new TreeMap<>();
     private final Map<String, Tick> syncedTicks = new TreeMap<>();
     private final Map<String, RelayChannelClient> clients = new TreeMap<>();
+    private final Map<String, MeterRegistry> relayMetrics = new TreeMap<>();
     private TestHistory history;
     private ShapedLink link;
     private long replayFloorSeqNo = Long.MAX_VALUE;
@@ -88,6 +92,8 @@ public final class SimulatedChannel {
             return;
         }
         RoleContext context = network.startRole(node, Role.RELAY, settings);
+        relayMetrics.put(node, new SimpleMeterRegistry());
+        ((CompositeMeterRegistry) context.metrics()).add(relayMetrics.get(node));
         relays.put(
                 node,
                 RelayRole.start(context, getDisk(node), createDiskExecutor(context), (_, _) -> new Observer(node)));
@@ -124,6 +130,14 @@ public final class SimulatedChannel {
 
     public LinkStatus getLink(String relay) {
         return relays.get(relay).getLinkStatus();
+    }
+
+    public int countSubscriptions(String relay) {
+        return (int) relayMetrics
+                .get(relay)
+                .get("tidemark.channel.subscriptions")
+                .gauge()
+                .value();
     }
 
     public long getSyncedSeqNo(String relay) {

@@ -80,7 +80,7 @@ final class Node implements AutoCloseable {
         for (Role role : spec.roles().stream().sorted().toList()) {
             RoleContext context = contextFactory.apply(role.toString(), role);
             metricsService.registerHandler(context);
-            resources.push(startRole(role, context, dataDirectory.resolve(role.toString())));
+            resources.push(startRole(role, context, contextFactory, dataDirectory.resolve(role.toString())));
             resources.push(() -> transport.refuseMessages(role));
         }
         LOGGER.info("Node [{}] of region [{}] started with roles {}", spec.name(), spec.region(), spec.roles());
@@ -97,10 +97,11 @@ final class Node implements AutoCloseable {
         }
     }
 
-    private static AutoCloseable startRole(Role role, RoleContext context, Path directory) {
+    private static AutoCloseable startRole(
+            Role role, RoleContext context, BiFunction<String, Role, RoleContext> contextFactory, Path directory) {
         return switch (role) {
             case LOG -> HomeRole.start(context, directory);
-            case RELAY -> RelayRole.start(context, directory);
+            case RELAY -> RelayRole.start(context, contextFactory.apply("read-point", role), directory);
             case INDEX -> IndexRole.start(context, directory);
             case GATEWAY -> GatewayRole.start(context, directory);
         };

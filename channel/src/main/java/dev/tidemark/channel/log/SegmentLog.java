@@ -230,7 +230,7 @@ public final class SegmentLog implements AutoCloseable {
      * Returns the tick of the latest re-seed, or 0. Histories are not compared before it, so the records through it
      * must appear as a hole: a subscriber there may hold any history.
      */
-    private long getServedStartSeqNo() {
+    public long getServedStartSeqNo() {
         long reseedSeqNo = getHistory().reseedSeqNo();
         return reseedSeqNo == 0 ? 0 : reseedSeqNo + 1;
     }

@@ -3,7 +3,7 @@ package dev.tidemark.channel.readpoint;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Tick;
 
-/** Connects a relay's log to the read point. Called on the relay's event loop. */
+/** Connects a relay's log to the read point. Each implementation is called on one event loop. */
 public interface RelayObserver {
     /** Receives the relay's catalog at start-up, then each newer one, before any tick that refers to it. */
     void onCatalog(Catalog catalog);

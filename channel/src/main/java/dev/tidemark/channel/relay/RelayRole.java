@@ -32,8 +32,12 @@ public final class RelayRole implements AutoCloseable {
 
     private RelayRole() {}
 
-    /** Recovers the relay's state from {@code directory}, and returns without waiting for other nodes. */
-    public static RelayRole start(RoleContext context, Path directory) {
+    /**
+     * Recovers the relay's state from {@code directory}, and returns without waiting for other nodes.
+     *
+     * @param readPointContext has another event loop, so that a search never waits behind the streams
+     */
+    public static RelayRole start(RoleContext context, RoleContext readPointContext, Path directory) {
         ExecutorService logExecutor = DiskThreads.createExecutor("relay-log-disk-");
         // The register has its own threads, so that a search never waits behind a replay from the log.
         ExecutorService registerExecutor = DiskThreads.createExecutor("relay-register-disk-");
@@ -42,7 +46,9 @@ public final class RelayRole implements AutoCloseable {
                 context,
                 new FileDisk(directory.resolve("log")),
                 logExecutor,
-                (home, status) -> ReadPointService.start(context, registerDisk, registerExecutor, home, status));
+                (home, status) -> new QueuedRelayObserver(
+                        ReadPointService.start(readPointContext, registerDisk, registerExecutor, home, status),
+                        readPointContext.loop()));
         role.closed.thenRun(logExecutor::shutdown).thenRun(registerExecutor::shutdown);
         return role;
     }

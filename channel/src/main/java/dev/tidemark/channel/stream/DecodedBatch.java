@@ -11,13 +11,16 @@ import java.util.List;
 record DecodedBatch(Batch batch, List<LogRecord> records, long[] hashes, long heapBytes) {
     private static final long RECORD_OVERHEAD_BYTES = 128;
 
+    /** The hash of a tick or a catalog. */
+    private static final long NO_HASH = -1;
+
     static DecodedBatch decodeBatch(Batch batch) {
         List<LogRecord> records = batch.decodeRecords();
         long[] hashes = new long[records.size()];
         long heapBytes = batch.payload().length;
         for (int i = 0; i < hashes.length; i++) {
             LogRecord record = records.get(i);
-            hashes[i] = record instanceof DocumentRecord document ? HashRange.hashId(document.id()) : 0;
+            hashes[i] = record instanceof DocumentRecord document ? HashRange.hashId(document.id()) : NO_HASH;
             heapBytes += estimateBytes(record);
         }
         return new DecodedBatch(batch, records, hashes, heapBytes);
@@ -27,8 +30,11 @@ record DecodedBatch(Batch batch, List<LogRecord> records, long[] hashes, long he
         return RECORD_OVERHEAD_BYTES + (record instanceof DocumentRecord.Put put ? put.source().length : 0);
     }
 
+    /** Reads no record of another hash range, since every subscription asks about every record. */
     boolean matchesFilter(int recordIndex, ShardFilter filter) {
-        return !(records.get(recordIndex) instanceof DocumentRecord document)
-                || (filter.range().contains(hashes[recordIndex]) && document.indexId() == filter.indexId());
+        long hash = hashes[recordIndex];
+        return hash == NO_HASH
+                || (filter.range().contains(hash)
+                        && ((DocumentRecord) records.get(recordIndex)).indexId() == filter.indexId());
     }
 }

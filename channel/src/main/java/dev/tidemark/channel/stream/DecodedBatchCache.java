@@ -1,37 +1,44 @@
 package dev.tidemark.channel.stream;
 
-import dev.tidemark.core.record.Batch;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The newest decoded batches. The event loop, to which this is confined, decodes each batch at most once. */
+/** The decoded batches that were added last. It exceeds its size by at most one batch. Not thread-safe. */
 final class DecodedBatchCache {
-    private static final long MAX_BYTES = 16 << 20;
-
-    private final Map<Long, DecodedBatch> batches = new HashMap<>();
+    private final long maxBytes;
+    private final NavigableMap<Long, DecodedBatch> batchesByLastSeqNo = new TreeMap<>();
     private final Deque<DecodedBatch> evictionOrder = new ArrayDeque<>();
-    private long newestSeqNo;
     private long heapBytes;
 
-    /** Returns {@code batch} decoded, or null if it is older than the newest decoded batch and not cached. */
+    DecodedBatchCache(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** Returns the batch that holds the record after {@code afterSeqNo}, if it is cached. */
     @Nullable
-    DecodedBatch findDecoded(Batch batch) {
-        if (batch.lastSeqNo() <= newestSeqNo) {
-            return batches.get(batch.lastSeqNo());
+    DecodedBatch findBatch(long afterSeqNo) {
+        Map.Entry<Long, DecodedBatch> entry = batchesByLastSeqNo.higherEntry(afterSeqNo);
+        return entry != null && entry.getValue().batch().firstSeqNo() <= afterSeqNo + 1 ? entry.getValue() : null;
+    }
+
+    void addBatch(DecodedBatch decoded) {
+        evictBatches(maxBytes);
+        if (batchesByLastSeqNo.putIfAbsent(decoded.batch().lastSeqNo(), decoded) == null) {
+            evictionOrder.addLast(decoded);
+            heapBytes += decoded.heapBytes();
         }
-        while (heapBytes > MAX_BYTES) {
+    }
+
+    /** Removes the batches that were added first, until at most {@code remainingBytes} are left. */
+    void evictBatches(long remainingBytes) {
+        while (heapBytes > remainingBytes) {
             DecodedBatch oldest = evictionOrder.removeFirst();
-            batches.remove(oldest.batch().lastSeqNo());
+            batchesByLastSeqNo.remove(oldest.batch().lastSeqNo());
             heapBytes -= oldest.heapBytes();
         }
-        DecodedBatch decoded = DecodedBatch.decodeBatch(batch);
-        newestSeqNo = batch.lastSeqNo();
-        batches.put(newestSeqNo, decoded);
-        evictionOrder.addLast(decoded);
-        heapBytes += decoded.heapBytes();
-        return decoded;
     }
 }

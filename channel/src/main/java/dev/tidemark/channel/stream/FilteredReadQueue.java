@@ -1,37 +1,51 @@
 package dev.tidemark.channel.stream;
 
 import dev.tidemark.channel.DiskThreads;
-import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
  * Admits the log reads of shards that are behind. Each decodes the records of all shards, so together they could occupy
  * every disk thread, and delay the log's own syncs and the other relays, on which the read point depends. The shard
- * nearest to the head reads first, because it stops reading soonest. Confined to the event loop.
+ * nearest to the head reads first, because it stops reading soonest. Shards at the same position share one read. It
+ * holds at most one callback per subscription. Confined to the event loop.
  */
-final class FilteredReadQueue {
+final class FilteredReadQueue<T> {
     /** Leaves one thread to the log's writes, and one to the relays. */
     private static final int MAX_RUNNING_COUNT = DiskThreads.THREAD_COUNT - 2;
 
-    private record WaitingRead(long afterSeqNo, Consumer<Runnable> read) {}
-
-    /** Holds at most one read per subscription. */
-    private final PriorityQueue<WaitingRead> waiting = new PriorityQueue<>(
-            Comparator.comparingLong(WaitingRead::afterSeqNo).reversed());
-
+    private final BiConsumer<Long, Consumer<T>> reader;
+    private final NavigableMap<Long, List<Consumer<T>>> waiting = new TreeMap<>();
+    private final Map<Long, List<Consumer<T>>> running = new HashMap<>();
     private int runningCount;
 
-    /** Starts {@code read} now or later. It must run its argument when it has ended. */
-    void submitRead(long afterSeqNo, Consumer<Runnable> read) {
-        waiting.add(new WaitingRead(afterSeqNo, read));
+    /** {@code reader} starts a read after a position, and passes the result to its callback in a later task. */
+    FilteredReadQueue(BiConsumer<Long, Consumer<T>> reader) {
+        this.reader = reader;
+    }
+
+    void submitRead(long afterSeqNo, Consumer<T> callback) {
+        (running.containsKey(afterSeqNo) ? running : waiting)
+                .computeIfAbsent(afterSeqNo, _ -> new ArrayList<>())
+                .add(callback);
         startReads();
     }
 
     private void startReads() {
         while (runningCount < MAX_RUNNING_COUNT && !waiting.isEmpty()) {
+            Map.Entry<Long, List<Consumer<T>>> read = waiting.pollLastEntry();
             runningCount++;
-            waiting.remove().read().accept(() -> {
+            running.put(read.getKey(), read.getValue());
+            reader.accept(read.getKey(), result -> {
+                running.remove(read.getKey());
+                // A shard's next read joins the queue before this one leaves it, and so keeps its priority.
+                read.getValue().forEach(callback -> callback.accept(result));
                 runningCount--;
                 startReads();
             });

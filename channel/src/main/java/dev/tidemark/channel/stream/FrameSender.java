@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class FrameSender {
     private static final long HEARTBEAT_NANOS = Duration.ofMillis(100).toNanos();
     private static final long TAIL_PROBE_NANOS = Duration.ofMillis(15).toNanos();
-    private static final long PARTIAL_FRAME_INTERVAL_NANOS =
-            Duration.ofMillis(25).toNanos();
+
     private static final long LOCAL_REORDER_NANOS = Duration.ofMillis(3).toNanos();
     private static final long WAN_REORDER_NANOS = Duration.ofMillis(15).toNanos();
     private static final long MAX_REORDER_NANOS = Duration.ofMillis(200).toNanos();
@@ -57,7 +56,7 @@ final class FrameSender {
     private long creditBytes;
     private long retransmitBudgetBytes = MAX_RETRANSMIT_BUDGET_BYTES;
     private long lastSentNanos;
-    private long lastBatchNanos;
+
     private long lastHeardNanos;
     private long newestEchoNanos;
 
@@ -76,7 +75,7 @@ final class FrameSender {
         this.reorderNanos = minReorderNanos;
         this.lastHeardNanos = context.loop().getNanoTime();
         this.newestEchoNanos = lastHeardNanos;
-        this.lastBatchNanos = lastHeardNanos - PARTIAL_FRAME_INTERVAL_NANOS;
+
         this.pacer = context.isInRegion(subscriber.node()) ? null : new SendPacer(logBytesPerSecond, lastHeardNanos);
     }
 
@@ -97,11 +96,6 @@ final class FrameSender {
         }
     }
 
-    /** Records are invisible until their tick, so a frame that is not full and has no tick can wait for more of them. */
-    boolean isPartialFrameDue() {
-        return context.loop().getNanoTime() - lastBatchNanos >= PARTIAL_FRAME_INTERVAL_NANOS;
-    }
-
     boolean isDrained() {
         return unacknowledged.isEmpty();
     }
@@ -116,7 +110,6 @@ final class FrameSender {
         retransmitBudgetBytes =
                 Math.min(MAX_RETRANSMIT_BUDGET_BYTES, retransmitBudgetBytes + (long) (bytes * RETRANSMIT_RATIO));
         sendFrame(frameCount++, batch);
-        lastBatchNanos = context.loop().getNanoTime();
     }
 
     void sendHeartbeat(long headSeqNo) {

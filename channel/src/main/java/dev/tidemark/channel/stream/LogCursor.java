@@ -4,13 +4,13 @@ import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.LogRecord;
-import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.record.Tick;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the form in which it consumes batches
  */
 abstract class LogCursor<T> {
-    private final SegmentLog log;
+    final SegmentLog log;
     private final Deque<T> readAhead = new ArrayDeque<>();
     private long afterSeqNo;
     private boolean reading;
@@ -31,14 +31,11 @@ abstract class LogCursor<T> {
         this.afterSeqNo = afterSeqNo;
     }
 
-    /** Starts {@code read} now or later. It runs its argument when it has ended. */
-    abstract void scheduleRead(long afterSeqNo, Consumer<Runnable> read);
+    /** Returns the batch that holds the record after {@code afterSeqNo}, or null if it must be read. */
+    abstract @Nullable T findItem(long afterSeqNo);
 
-    /** Converts a batch on the disk executor. */
-    abstract T convertBatch(Batch batch);
-
-    /** Converts a batch on the event loop, or returns null if that would be too expensive. */
-    abstract @Nullable T convertOnLoop(Batch batch);
+    /** As {@link SegmentLog#readBatches}. */
+    abstract void readItems(long afterSeqNo, Consumer<List<T>> callback);
 
     /** Sends or buffers {@code item}, and returns its last position. */
     abstract long consumeItem(T item, FrameSender sender);
@@ -53,28 +50,20 @@ abstract class LogCursor<T> {
     /** Sends what the log holds and {@code sender} admits. Runs {@code onReadDone} after an asynchronous read. */
     void sendAvailable(FrameSender sender, Runnable onReadDone) {
         while (!reading && !atHole && afterSeqNo < log.getHeadSeqNo() && sender.canSend()) {
-            T item = readAhead.pollFirst();
-            if (item == null) {
-                Batch batch = log.findInMemory(afterSeqNo);
-                item = batch == null ? null : convertOnLoop(batch);
-            }
+            T item = readAhead.isEmpty() ? findItem(afterSeqNo) : readAhead.removeFirst();
             if (item != null) {
                 afterSeqNo = consumeItem(item, sender);
                 continue;
             }
             reading = true;
-            scheduleRead(
-                    afterSeqNo,
-                    onEnded -> log.readBatches(afterSeqNo, this::convertBatch, items -> {
-                        reading = false;
-                        atHole = items.isEmpty();
-                        readAhead.addAll(items);
-                        // The next read joins the queue before this one leaves it, and so keeps its priority.
-                        onReadDone.run();
-                        onEnded.run();
-                    }));
+            readItems(afterSeqNo, items -> {
+                reading = false;
+                atHole = items.isEmpty();
+                readAhead.addAll(items);
+                onReadDone.run();
+            });
         }
-        if (atHole || sender.isPartialFrameDue()) {
+        if (atHole) {
             flushBuffer(sender);
         }
         if (afterSeqNo >= log.getHeadSeqNo()) {
@@ -89,18 +78,14 @@ abstract class LogCursor<T> {
         }
 
         @Override
-        void scheduleRead(long afterSeqNo, Consumer<Runnable> read) {
-            read.accept(() -> {});
+        @Nullable
+        Batch findItem(long afterSeqNo) {
+            return log.findInMemory(afterSeqNo);
         }
 
         @Override
-        Batch convertBatch(Batch batch) {
-            return batch;
-        }
-
-        @Override
-        Batch convertOnLoop(Batch batch) {
-            return batch;
+        void readItems(long afterSeqNo, Consumer<List<Batch>> callback) {
+            log.readBatches(afterSeqNo, Function.identity(), callback);
         }
 
         @Override
@@ -118,36 +103,28 @@ abstract class LogCursor<T> {
         private static final long FRAME_BYTES = 256 << 10;
 
         private final ShardFilter filter;
-        private final DecodedBatchCache cache;
-        private final FilteredReadQueue reads;
+        private final DecodedLog decodedLog;
         private final List<LogRecord> buffer = new ArrayList<>();
         private long bufferBytes;
         private long sentSeqNo;
         private long bufferedSeqNo;
 
-        Filtered(
-                SegmentLog log, long afterSeqNo, ShardFilter filter, DecodedBatchCache cache, FilteredReadQueue reads) {
+        Filtered(SegmentLog log, long afterSeqNo, ShardFilter filter, DecodedLog decodedLog) {
             super(log, afterSeqNo);
             this.filter = filter;
-            this.cache = cache;
-            this.reads = reads;
+            this.decodedLog = decodedLog;
             this.sentSeqNo = afterSeqNo;
         }
 
         @Override
-        void scheduleRead(long afterSeqNo, Consumer<Runnable> read) {
-            reads.submitRead(afterSeqNo, read);
-        }
-
-        @Override
-        DecodedBatch convertBatch(Batch batch) {
-            return DecodedBatch.decodeBatch(batch);
-        }
-
-        @Override
         @Nullable
-        DecodedBatch convertOnLoop(Batch batch) {
-            return cache.findDecoded(batch);
+        DecodedBatch findItem(long afterSeqNo) {
+            return decodedLog.findBatch(afterSeqNo);
+        }
+
+        @Override
+        void readItems(long afterSeqNo, Consumer<List<DecodedBatch>> callback) {
+            decodedLog.readBatches(afterSeqNo, callback);
         }
 
         @Override
@@ -157,10 +134,9 @@ abstract class LogCursor<T> {
             }
             List<LogRecord> records = decoded.records();
             for (int i = 0; i < records.size(); i++) {
-                LogRecord record = records.get(i);
-                if (decoded.matchesFilter(i, filter) && record.seqNo() > sentSeqNo) {
-                    buffer.add(record);
-                    bufferBytes += DecodedBatch.estimateBytes(record);
+                if (decoded.matchesFilter(i, filter) && records.get(i).seqNo() > sentSeqNo) {
+                    buffer.add(records.get(i));
+                    bufferBytes += DecodedBatch.estimateBytes(records.get(i));
                 }
             }
             bufferedSeqNo = decoded.batch().lastSeqNo();
@@ -180,7 +156,7 @@ abstract class LogCursor<T> {
                 return;
             }
             Tick tick = !buffer.isEmpty() && buffer.getLast() instanceof Tick last ? last : null;
-            sender.sendBatch(new Batch(sentSeqNo + 1, bufferedSeqNo, tick, RecordCodec.encodeRecords(buffer, false)));
+            sender.sendBatch(new Batch(sentSeqNo + 1, bufferedSeqNo, tick, decodedLog.encodeFrame(filter, buffer)));
             sentSeqNo = bufferedSeqNo;
             buffer.clear();
             bufferBytes = 0;

@@ -35,8 +35,14 @@ import org.slf4j.LoggerFactory;
 public final class Publisher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
-    /** Also the longest time for which filtered records are coalesced. */
     private static final Duration TIMER_INTERVAL = Duration.ofMillis(10);
+
+    /**
+     * Records are invisible until their tick, so a frame that is not full and has no tick can wait this long for more.
+     * All subscriptions send it at the same time, so that the copies of a shard get the same frames.
+     */
+    private static final long PARTIAL_FRAME_INTERVAL_NANOS =
+            Duration.ofMillis(25).toNanos();
 
     private record Subscription(Address subscriber, Subscribe request, FrameSender sender, LogCursor<?> cursor) {}
 
@@ -44,10 +50,10 @@ public final class Publisher implements AutoCloseable {
     private final SegmentLog log;
     private final Supplier<Upstream> upstream;
     private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
-    private final DecodedBatchCache decodedBatches = new DecodedBatchCache();
-    private final FilteredReadQueue filteredReads = new FilteredReadQueue();
+    private final DecodedLog decodedLog;
     private final Counter retransmitCounter;
     private final List<EventLoop.Timer> timers;
+    private long lastFlushNanos;
     private long bytesThisSecond;
     private long logBytesPerSecond;
 
@@ -57,6 +63,8 @@ public final class Publisher implements AutoCloseable {
         this.upstream = upstream;
         Endpoint endpoint = context.endpoint();
         EventLoop loop = context.loop();
+        decodedLog = new DecodedLog(log);
+        lastFlushNanos = loop.getNanoTime();
         String role = endpoint.getAddress().role().toString();
         retransmitCounter = context.metrics().counter("tidemark.channel.retransmitted.frames", "role", role);
         Gauge.builder("tidemark.channel.subscriptions", subscriptions, Map::size)
@@ -68,6 +76,7 @@ public final class Publisher implements AutoCloseable {
                     // It falls slowly, because writes that flow control has held back return at once.
                     logBytesPerSecond = Math.max(bytesThisSecond, logBytesPerSecond - logBytesPerSecond / 10);
                     bytesThisSecond = 0;
+                    decodedLog.releaseIdleBatches();
                 }));
         endpoint.onMessage(Subscribe.class, loop, this::handleSubscribe);
         endpoint.onMessage(Credit.class, loop, this::handleCredit);
@@ -80,6 +89,9 @@ public final class Publisher implements AutoCloseable {
     public void publishBatch(Batch batch) {
         log.append(batch);
         bytesThisSecond += StreamMessages.getCreditBytes(batch);
+        if (batch.tick() != null) {
+            lastFlushNanos = context.loop().getNanoTime();
+        }
         if (batch.hasCatalog()) {
             endConflictingSubscriptions();
         }
@@ -111,7 +123,7 @@ public final class Publisher implements AutoCloseable {
             ShardFilter filter = request.filter();
             LogCursor<?> cursor = filter == null
                     ? new LogCursor.Unfiltered(log, request.afterSeqNo())
-                    : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedBatches, filteredReads);
+                    : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedLog);
 
             FrameSender sender =
                     new FrameSender(context, subscriber, request, () -> logBytesPerSecond, retransmitCounter);
@@ -156,6 +168,10 @@ public final class Publisher implements AutoCloseable {
     }
 
     private void serveSubscriptions() {
+        decodedLog.releaseFrames();
+        long nowNanos = context.loop().getNanoTime();
+        boolean flushDue = nowNanos - lastFlushNanos >= PARTIAL_FRAME_INTERVAL_NANOS;
+        lastFlushNanos = flushDue ? nowNanos : lastFlushNanos;
         for (Subscription subscription : List.copyOf(subscriptions.values())) {
             long subscriptionId = subscription.request().subscriptionId();
             FrameSender sender = subscription.sender();
@@ -165,6 +181,9 @@ public final class Publisher implements AutoCloseable {
                 endSubscription(subscription.subscriber(), subscriptionId, EndReason.POSITION_UNAVAILABLE);
             } else {
                 sendAvailable(subscription);
+                if (flushDue) {
+                    subscription.cursor().flushBuffer(sender);
+                }
                 sender.sendHeartbeatIfDue(log.getHeadSeqNo());
             }
         }

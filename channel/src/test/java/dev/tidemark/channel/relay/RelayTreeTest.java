@@ -64,6 +64,28 @@ class RelayTreeTest {
     }
 
     @Test
+    void shardsUseLeafRelaysAndReturnToTheirOwnAfterItsRestart() {
+        SimulatedChannel channel = new SimulatedChannel(3, Map.of(), 6, "eu").startNodes();
+        List<CheckedShard> shards = IntStream.range(0, 6)
+                .mapToObj(i -> channel.subscribeShard("eu", i % 2, 2))
+                .toList();
+        channel.runWrites(Duration.ofSeconds(11));
+        assertThat(channel.countSubscriptions("eu-4")).isEqualTo(6);
+
+        channel.killNode("eu-4");
+        channel.runWrites(SECOND);
+        assertThat(channel.countSubscriptions("eu-5") + channel.countSubscriptions("eu-6"))
+                .isEqualTo(6);
+
+        channel.startNode("eu-4");
+        channel.runWrites(Duration.ofSeconds(4));
+        assertThat(channel.countSubscriptions("eu-4")).isZero();
+        channel.runWrites(Duration.ofSeconds(8));
+        assertThat(channel.countSubscriptions("eu-4")).isEqualTo(6);
+        channel.waitUntil(() -> shards.stream().allMatch(CheckedShard::isCurrent), Duration.ofMillis(100));
+    }
+
+    @Test
     void catchesUpFromItsPeersAfterLongPause() {
         SimulatedChannel channel = new SimulatedChannel(2, Map.of(), 3, "eu").startNodes();
         channel.network.getProcess("eu-1").pause();

@@ -8,22 +8,34 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FilteredReadQueueTest {
+    private final List<Long> startedSeqNos = new ArrayList<>();
+    private final List<Long> results = new ArrayList<>();
+    private final ArrayDeque<Runnable> completions = new ArrayDeque<>();
+    private final FilteredReadQueue<Long> queue = new FilteredReadQueue<>((seqNo, callback) -> {
+        startedSeqNos.add(seqNo);
+        completions.add(() -> callback.accept(seqNo));
+    });
+
     @Test
     void runsThreeReadsAtOnceAndThenThoseNearestToTheHead() {
-        FilteredReadQueue queue = new FilteredReadQueue();
-        List<Long> startedSeqNos = new ArrayList<>();
-        ArrayDeque<Runnable> completions = new ArrayDeque<>();
-        for (long seqNo : new long[] {10, 20, 30, 40, 90, 50}) {
-            queue.submitRead(seqNo, onEnded -> {
-                startedSeqNos.add(seqNo);
-                completions.add(onEnded);
-            });
-        }
+        List.of(10L, 20L, 30L, 40L, 90L, 50L).forEach(seqNo -> queue.submitRead(seqNo, results::add));
         assertThat(startedSeqNos).containsExactly(10L, 20L, 30L);
+        completeReads();
+        assertThat(startedSeqNos).containsExactly(10L, 20L, 30L, 90L, 50L, 40L);
+    }
+
+    @Test
+    void sharesARunningOrWaitingReadOfTheSamePosition() {
+        List.of(10L, 20L, 30L, 40L, 10L, 40L).forEach(seqNo -> queue.submitRead(seqNo, results::add));
+        completeReads();
+        assertThat(startedSeqNos).containsExactly(10L, 20L, 30L, 40L);
+        assertThat(results).containsExactly(10L, 10L, 20L, 30L, 40L, 40L);
+    }
+
+    private void completeReads() {
         while (!completions.isEmpty()) {
             completions.remove().run();
             assertThat(completions).hasSizeLessThanOrEqualTo(3);
         }
-        assertThat(startedSeqNos).containsExactly(10L, 20L, 30L, 90L, 50L, 40L);
     }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.rig.simulation;
 
 import dev.tidemark.channel.readpoint.ReadPointService;
 import dev.tidemark.channel.readpoint.RelayObserver;
+import dev.tidemark.channel.relay.QueuedRelayObserver;
 import dev.tidemark.channel.relay.RelayRole;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
@@ -102,7 +103,9 @@ final class SimulatedNode {
                 diskExecutor,
                 (home, link) -> new CheckedObserver(
                         spec,
-                        ReadPointService.start(context, disks.register, diskExecutor, home, link),
+                        new QueuedRelayObserver(
+                                ReadPointService.start(context, disks.register, diskExecutor, home, link),
+                                context.loop()),
                         cluster.getCheckers()));
     }
 
