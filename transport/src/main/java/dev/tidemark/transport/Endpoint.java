@@ -35,4 +35,10 @@ public interface Endpoint {
      * starts the heartbeats. The result is a routing hint that no safety property may depend on.
      */
     boolean isResponsive(String node);
+
+    /**
+     * Prepares the idle live lane to {@code node}, of another region, for a stream of {@code bytesPerSecond} that may
+     * start at any moment. Each call does at most a small step, so call it periodically. It only affects speed.
+     */
+    default void primeLiveLane(String node, long bytesPerSecond) {}
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.channel.stream;
 
+import dev.tidemark.core.config.Role;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.log.SegmentLog;
@@ -149,6 +150,12 @@ public final class Publisher implements AutoCloseable {
         SourceStatus status = new SourceStatus(
                 query.sentNanos(), log.listRanges(), replayStartSeqNo, log.getHistory(), upstream.get());
         context.endpoint().send(sender, Lane.CONTROL, status);
+        // A relay of another region subscribes to this log node as soon as its parent or its peer fails.
+        if (context.endpoint().getAddress().role() == Role.LOG
+                && !context.isInRegion(sender.node())
+                && subscriptions.values().stream().noneMatch(open -> open.subscriber().equals(sender))) {
+            context.endpoint().primeLiveLane(sender.node(), logBytesPerSecond);
+        }
     }
 
     private CompletableFuture<StartPoint> findStartPoint(StartPointRequest request) {

@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 final class Connection extends SimpleChannelInboundHandler<Frame> {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
     private static final int WRITE_BATCH_BYTES = 64 << 10;
+    private static final long MAX_PADDING_BYTES = 2 << 20;
+    private static final Frame PADDING = Frame.createUnrouted(Frame.Kind.PING, new byte[WRITE_BATCH_BYTES]);
 
     /** Receives what arrives on the connections, on their threads. */
     interface Listener {
@@ -57,6 +59,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private volatile @Nullable Channel channel;
     private volatile boolean closed;
+    private long paddingFrameCount;
 
     Connection(String peerName, Lane lane, Limits limits, Listener listener, Counter sentBytes) {
         this.peerName = peerName;
@@ -83,6 +86,31 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
         Channel target = channel;
         long freeBytes = target == null ? 0 : Sockets.readFreeWindowBytes(target, frameBytes);
         return unsentBytes.get() + Math.max(0, frameBytes - freeBytes);
+    }
+
+    /**
+     * Sends padding until TCP's windows cover two round trips at {@code bytesPerSecond}. Slow start would otherwise
+     * delay the first records of a stream by about eight round trips (journal/failover.md).
+     */
+    boolean primeWindows(long bytesPerSecond) {
+        Channel target = channel;
+        if (target == null) {
+            return false;
+        }
+        return sendPadding((long) (2 * bytesPerSecond * Sockets.readRoundTripSeconds(target)));
+    }
+
+    /** Returns false, and sends nothing, unless {@code windowBytes} is well above the previous padding. */
+    synchronized boolean sendPadding(long windowBytes) {
+        long frameCount = Math.min(windowBytes, MAX_PADDING_BYTES) / PADDING.body().length;
+        if (frameCount <= paddingFrameCount * 3 / 2) {
+            return false;
+        }
+        paddingFrameCount = frameCount;
+        for (long i = 0; i < frameCount; i++) {
+            enqueueFrame(PADDING, _ -> {});
+        }
+        return true;
     }
 
     boolean isEstablished() {

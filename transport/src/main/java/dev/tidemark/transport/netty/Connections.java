@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Connections {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connections.class);
+    private static final long PRIME_INTERVAL_NANOS = Duration.ofMillis(150).toNanos();
 
     /** The control lane has a thread of its own, so that decoding large frames does not delay heartbeats. */
     record Threads(EventLoopGroup control, EventLoopGroup data) {}
@@ -54,6 +55,7 @@ final class Connections {
     private final Duration heartbeatTimeout;
     private final Duration wanHeartbeatTimeout;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+    private volatile long primedNanos = System.nanoTime();
 
     Connections(
             Identity identity,
@@ -115,6 +117,14 @@ final class Connections {
                         .findNode(name)
                         .map(node -> peers.computeIfAbsent(name, _ -> createPeer(node)))
                         .orElse(null);
+    }
+
+    /** Primes at most one connection of this node per interval, so that the padding never fills a link's queue. */
+    void primeLiveLane(String name, long bytesPerSecond) {
+        Peer peer = peers.get(name);
+        if (peer != null && System.nanoTime() - primedNanos >= PRIME_INTERVAL_NANOS && peer.primeStripe(bytesPerSecond)) {
+            primedNanos = System.nanoTime();
+        }
     }
 
     private Peer createPeer(NodeSpec node) {
@@ -190,13 +200,16 @@ final class Connections {
         if (peer != null) {
             peer.redialNow();
         }
+        if (handshake.lane() == Lane.LIVE) {
+            Sockets.raiseReceiveWindow(channel);
+        }
         Connection connection = createConnection(handshake.sourceNode(), handshake.lane());
         channel.pipeline().addLast(HeartbeatHandler.createForAcceptor(connection));
         Handshake.writeText(channel, "");
         connection.attachChannel(channel);
     }
 
-    /** A relay of another region may subscribe here at any failover, which should not wait for two round trips. */
+    /** A relay of another region may subscribe here at any failover, which should not wait for handshakes. */
     private void prepareReturnConnections(String peerName) {
         Optional<NodeSpec> node = membership.getTopology().findNode(peerName);
         Peer peer = findPeer(peerName);

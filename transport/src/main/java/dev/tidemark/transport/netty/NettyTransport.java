@@ -330,6 +330,11 @@ public final class NettyTransport implements AutoCloseable {
             return peer != null && peer.isResponsive();
         }
 
+        @Override
+        public void primeLiveLane(String node, long bytesPerSecond) {
+            connections.primeLiveLane(node, bytesPerSecond);
+        }
+
         private boolean isLocal(Address destination) {
             return destination.node().equals(localNode) && destination.via().isEmpty();
         }

@@ -60,9 +60,21 @@ final class Peer {
         return best;
     }
 
-    /** Opens one connection of {@code lane} ahead of its first use. */
+    /** Opens the connections of {@code lane} ahead of their first use. */
     void preconnect(Lane lane) {
-        listDialers(lane).getFirst().acquireConnection();
+        listDialers(lane).forEach(Dialer::acquireConnection);
+    }
+
+    /** Primes the first live connection that needs it for its share of {@code bytesPerSecond}; false if none does. */
+    boolean primeStripe(long bytesPerSecond) {
+        List<Dialer> dialers = listDialers(Lane.LIVE);
+        for (Dialer dialer : dialers) {
+            Connection connection = dialer.acquireConnection();
+            if (connection != null && connection.primeWindows(bytesPerSecond / dialers.size())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void redialNow() {

@@ -1,5 +1,7 @@
 package dev.tidemark.transport.netty;
 
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
@@ -20,6 +22,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 /** Selects Netty's epoll transport where it is available, and NIO elsewhere. */
 public final class Sockets {
     private static final long MAX_KERNEL_UNSENT_BYTES = 128 << 10;
+    private static final int RECEIVE_WINDOW_BYTES = 4 << 20;
+
+    /** The level and number of the option in Linux on x86-64 and AArch64. */
+    private static final IntegerUnixChannelOption SO_RCVLOWAT = new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
 
     static {
         // By default Netty records a stack trace for one buffer in 128, which takes 2% of a gateway's CPU time.
@@ -48,15 +54,34 @@ public final class Sockets {
 
     /** Returns the bytes that TCP's congestion window admits now, or {@code defaultBytes} if that is unknown. */
     static long readFreeWindowBytes(Channel channel, long defaultBytes) {
+        EpollTcpInfo info = readTcpInfo(channel);
+        return info == null ? defaultBytes : (info.sndCwnd() - info.unacked() + info.sacked()) * info.sndMss();
+    }
+
+    /** Returns TCP's smoothed round trip, or 0 if that is unknown. */
+    static double readRoundTripSeconds(Channel channel) {
+        EpollTcpInfo info = readTcpInfo(channel);
+        return info == null ? 0 : info.rtt() / 1e6;
+    }
+
+    /**
+     * Lets the receive window grow as fast as data arrives. Linux enlarges the buffer to hold the low-water mark, and
+     * keeps that size. SO_RCVBUF would end autotuning, and is often capped at 208 KB.
+     */
+    static void raiseReceiveWindow(Channel channel) {
+        if (channel instanceof EpollSocketChannel) {
+            channel.config().setOption(SO_RCVLOWAT, RECEIVE_WINDOW_BYTES);
+            channel.config().setOption(SO_RCVLOWAT, 1);
+        }
+    }
+
+    private static @Nullable EpollTcpInfo readTcpInfo(Channel channel) {
         try {
-            if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
-                EpollTcpInfo info = socket.tcpInfo();
-                return (info.sndCwnd() - info.unacked() + info.sacked()) * info.sndMss();
-            }
+            return channel instanceof EpollSocketChannel socket && socket.isActive() ? socket.tcpInfo() : null;
         } catch (ChannelException _) {
             // The socket has closed, which its own thread handles.
+            return null;
         }
-        return defaultBytes;
     }
 
     /** Keeps a connection's backlog in the process, where it can be measured, instead of in the socket buffer. */

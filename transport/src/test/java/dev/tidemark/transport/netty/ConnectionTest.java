@@ -16,6 +16,30 @@ class ConnectionTest {
 
     @Test
     void closesAndDiscardsItsFramesWhenDirectMemoryIsExhausted() {
+        Connection connection = createConnection(1024);
+        EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
+        channel.config().setAllocator(new ExhaustedAllocator());
+        connection.attachChannel(channel);
+
+        connection.enqueueFrame(Frame.PING, _ -> events.add("discarded"));
+        channel.runPendingTasks();
+
+        assertThat(events).containsExactly("discarded", "closed");
+    }
+
+    @Test
+    void padsAgainOnlyForAMuchLargerWindowAndUpToALimit() {
+        Connection connection = createConnection(64 << 20);
+
+        assertThat(connection.sendPadding(1000)).isFalse();
+        assertThat(connection.sendPadding(1 << 20)).isTrue();
+        assertThat(connection.sendPadding(5 << 18)).isFalse();
+        assertThat(connection.sendPadding(1 << 30)).isTrue();
+        assertThat(connection.sendPadding(1 << 30)).isFalse();
+        assertThat(connection.getUnsentBytes()).isBetween(3L << 20, 13L << 18);
+    }
+
+    private Connection createConnection(long maxUnsentBytes) {
         Connection.Listener listener = new Connection.Listener() {
             @Override
             public void onFrame(Connection connection, Frame frame) {}
@@ -25,20 +49,7 @@ class ConnectionTest {
                 events.add("closed");
             }
         };
-        Connection connection = new Connection(
-                "peer",
-                Lane.CONTROL,
-                new Connection.Limits(1024, 1024),
-                listener,
-                new SimpleMeterRegistry().counter("sent"));
-        EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
-        channel.config().setAllocator(new ExhaustedAllocator());
-        connection.attachChannel(channel);
-
-        connection.enqueueFrame(Frame.PING, _ -> events.add("discarded"));
-        channel.runPendingTasks();
-
-        assertThat(events).containsExactly("discarded", "closed");
+        return new Connection("peer", Lane.CONTROL, new Connection.Limits(1024, maxUnsentBytes), listener, new SimpleMeterRegistry().counter("sent"));
     }
 
     private static final class ExhaustedAllocator extends AbstractByteBufAllocator {
