@@ -184,3 +184,14 @@ repeats the read until no listing has changed for 2 s, or for the run's longest 
 
 The only histories that now pass and failed before are those in which a write of unknown outcome took effect between two
 reads. `LATE_WRITES` is one. Not yet second-read.
+
+## The WAN copy stays with the relay that took it over
+
+Three assertions demanded that relay 1 takes the WAN copy back after its fault. That handover was removed on purpose
+(`failover.md`), so they now state the new rule. No fault, seed, duration or limit changed.
+
+- `RelayTreeTest`, two tests: still the exact parent of each relay. After a pause of `eu-1`, that is now `eu-2` as the WAN relay.
+- `ChannelSimulationTest`: after random faults, exactly one relay of each region pulls from the leader, and both others from it.
+  It no longer has to be the first.
+
+Not yet second-read.

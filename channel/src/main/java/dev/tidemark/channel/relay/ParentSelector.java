@@ -165,27 +165,32 @@ final class ParentSelector {
         List<String> voters = listVotingRelays();
         List<Source> eligible = currentPeers.stream()
                 .filter(peer -> peer.status().upstream().access() != Access.NONE)
-                .sorted(Comparator.comparing(peer -> peer.status().upstream().access()))
+                .sorted(Comparator.comparing((Source peer) -> peer.status().upstream().access())
+                        .thenComparing(peer -> !peer.status().upstream().leader()))
                 .toList();
-        boolean pulling = upstreams.stream().anyMatch(source -> source.address().equals(parent));
+        // Also if that parent has become useless: the peers may still see this relay as pulling, and would wait for it.
+        boolean pulling = parent != null && (parent.role() == Role.LOG || !context.isInRegion(parent.node()));
         // A link heals for all relays at once. Without this delay each would pull until it had heard from the first.
         boolean awaitsStatus = !pulling
                 && context.loop().getNanoTime() - accessGainedNanos
                         < context.loop().scaleTimeout(TAKEOVER_DELAY_NANOS)
                 && currentPeers.stream()
-                        .anyMatch(peer -> voters.indexOf(peer.address().node()) < voters.indexOf(self));
+                        .anyMatch(peer -> peer.status().upstream().leader() || voters.indexOf(peer.address().node()) < voters.indexOf(self));
         if (access != Access.NONE && !awaitsStatus) {
             if (eligible.isEmpty()) {
                 return upstreams;
             }
             Source best = eligible.getFirst();
             int order = access.compareTo(best.status().upstream().access());
+            boolean peerPulls = best.status().upstream().leader();
+            // Every handover risks a delay, so a relay that returns leaves the WAN copy with the peer that pulls it.
             boolean outranksPeers = order < 0
                     || (order == 0
+                            && (pulling || !peerPulls)
                             && voters.indexOf(self)
                                     < voters.indexOf(best.address().node()));
             // The WAN copy is handed over only once the successor receives its own.
-            if (outranksPeers || (pulling && !best.status().upstream().leader())) {
+            if (outranksPeers || (pulling && !peerPulls)) {
                 return upstreams;
             }
         }

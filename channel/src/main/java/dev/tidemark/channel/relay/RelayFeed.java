@@ -44,7 +44,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
     private static final long GAP_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
 
     /** Long enough for new TCP connections to leave slow start. */
-    private static final Duration MAX_OVERLAP = Duration.ofMillis(1500);
+    private static final Duration MAX_OVERLAP = Duration.ofMillis(2500);
 
     private final RoleContext context;
     private final SegmentLog log;

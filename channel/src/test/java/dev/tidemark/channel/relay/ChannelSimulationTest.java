@@ -67,9 +67,11 @@ class ChannelSimulationTest {
         channel.network.setMessageFaults(MessageFaults.NONE);
         channel.runWrites(Duration.ofSeconds(3));
         for (String region : REGIONS) {
-            assertThat(channel.getLink(region + "-1").parentNode()).isEqualTo("home-1");
-            assertThat(channel.getLink(region + "-2").parentNode()).isEqualTo(region + "-1");
-            assertThat(channel.getLink(region + "-3").parentNode()).isEqualTo(region + "-1");
+            List<String> voters = List.of(region + "-1", region + "-2", region + "-3");
+            List<String> wanRelays = voters.stream().filter(relay -> "home-1".equals(channel.getLink(relay).parentNode())).toList();
+            assertThat(wanRelays).as("WAN relays of %s", region).hasSize(1);
+            assertThat(voters.stream().filter(relay -> !wanRelays.contains(relay)).map(relay -> channel.getLink(relay).parentNode()))
+                .containsExactly(wanRelays.getFirst(), wanRelays.getFirst());
         }
         assertThat(relays).noneMatch(relay -> channel.getLink(relay).historyMismatch());
     }

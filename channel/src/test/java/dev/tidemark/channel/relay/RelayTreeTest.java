@@ -46,7 +46,7 @@ class RelayTreeTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"eu-1", "eu-2", "eu-3", "home-1"})
-    void failsOverFromPausedNodeAndReturnsToIt(String node) {
+    void failsOverFromPausedNodeAndReturnsOnlyToTheLeader(String node) {
         SimulatedChannel channel = new SimulatedChannel(2, Map.of(), 3, "eu").startNodes();
         List<CheckedShard> shards = IntStream.range(0, 6)
                 .mapToObj(i -> channel.subscribeShard("eu", i, 6))
@@ -60,7 +60,8 @@ class RelayTreeTest {
         channel.network.getProcess(node).resume();
         channel.runWrites(Duration.ofSeconds(3));
         assertThat(EU_RELAYS.stream().map(relay -> channel.getLink(relay).parentNode()))
-                .containsExactly("home-1", "eu-1", "eu-1");
+                .containsExactlyElementsOf(
+                        node.equals("eu-1") ? List.of("eu-2", "home-1", "eu-2") : List.of("home-1", "eu-1", "eu-1"));
     }
 
     @Test
@@ -94,7 +95,8 @@ class RelayTreeTest {
         channel.simulation.runFor(Duration.ofSeconds(3));
 
         assertThat(channel.isCurrent("eu-1")).isTrue();
-        assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("home-1");
+        assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("eu-2");
+        assertThat(channel.getLink("eu-2").parentNode()).isEqualTo("home-1");
         // The frames that were sent before the subscription expired still arrive.
         assertThat(channel.getLink("eu-1").liveWanBytes())
                 .isLessThan(channel.getLink("eu-2").liveWanBytes() / 4);
