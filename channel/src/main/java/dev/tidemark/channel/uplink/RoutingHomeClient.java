@@ -1,5 +1,6 @@
 package dev.tidemark.channel.uplink;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.Role;
@@ -27,12 +28,21 @@ public final class RoutingHomeClient implements HomeClient {
     /** Long enough for the region's relays to find a route through another region. */
     private static final Duration MAX_UNREACHABLE_TIME = Duration.ofSeconds(3);
 
+    /**
+     * While no leader is known, at most one request that cannot be resent leaves per interval. Retrying every waiting write
+     * would fill the log nodes' network and CPU just when a new leader needs them (journal/failover.md).
+     */
+    private static final long SEARCH_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
     private final RoleContext context;
+    private final AtomicLong searchNanos;
     private volatile String presumedLeader = "";
+    private volatile boolean searching;
     private volatile List<String> routeToHome = List.of();
 
     public RoutingHomeClient(RoleContext context) {
         this.context = context;
+ searchNanos = new AtomicLong(context.loop().getNanoTime() - SEARCH_INTERVAL_NANOS);
     }
 
     @Override
@@ -65,7 +75,17 @@ public final class RoutingHomeClient implements HomeClient {
         return null;
     }
 
+    private boolean tryAdmitWrite() {
+        if (!searching) {
+            return true;
+        }
+        long nowNanos = context.loop().getNanoTime();
+        long previousNanos = searchNanos.get();
+        return nowNanos - previousNanos >= SEARCH_INTERVAL_NANOS && searchNanos.compareAndSet(previousNanos, nowNanos);
+    }
+
     private void skipNode(String node) {
+        searching = true;
         List<String> logNodes = context.getTopology().listLogNodes();
         presumedLeader = logNodes.get((logNodes.indexOf(node) + 1) % logNodes.size());
     }
@@ -108,11 +128,16 @@ public final class RoutingHomeClient implements HomeClient {
                 return;
             }
             reachableNanos = context.loop().getNanoTime();
+            if (!idempotent && !tryAdmitWrite()) {
+                context.loop().schedule(RETRY_DELAY, this::startAttempt);
+                return;
+            }
             CompletableFuture<R> attempt = watchAttempt(
                     context.endpoint().call(target, lane, request, Duration.ofNanos(remainingNanos)), target);
             attempt.whenComplete((response, failure) -> {
                 if (failure == null) {
                     presumedLeader = target.node();
+                    searching = false;
                     result.complete(response);
                 } else {
                     handleFailure(target.node(), Futures.unwrapFailure(failure));
@@ -142,6 +167,7 @@ public final class RoutingHomeClient implements HomeClient {
                             "the outcome is unknown: log node [" + node + "] did not answer: " + lost.getMessage()));
                 }
             } else {
+                searching = false;
                 result.completeExceptionally(failure);
             }
         }
@@ -150,6 +176,10 @@ public final class RoutingHomeClient implements HomeClient {
         private void followHint(String node, String hint) {
             if (context.getTopology().listLogNodes().contains(hint)) {
                 presumedLeader = hint;
+                // A first hint to a responsive node is usually right.
+                if (redirected || !context.endpoint().isResponsive(hint)) {
+                    searching = true;
+                }
             } else {
                 skipNode(node);
             }

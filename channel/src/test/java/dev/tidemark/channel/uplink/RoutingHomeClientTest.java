@@ -1,5 +1,6 @@
 package dev.tidemark.channel.uplink;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.SimulatedChannel;
@@ -24,12 +25,14 @@ class RoutingHomeClientTest {
             new RoutingHomeClient(channel.network.startRole("eu-index", Role.INDEX, Settings.DEFAULTS));
     private final List<String> executions = new ArrayList<>();
     private String leader = "home-3";
+ private int declineCount;
 
     RoutingHomeClientTest() {
         for (String node : channel.topology.listLogNodes()) {
             RoleContext context = channel.network.startRole(node, Role.LOG, Settings.DEFAULTS);
             context.endpoint().onRequest(CommitProbe.class, context.loop(), (_, _) -> {
                 if (!node.equals(leader)) {
+                    declineCount++;
                     throw new ApiException(HomeClient.NOT_LEADER_STATUS, "not_leader", leader);
                 }
                 executions.add(node);
@@ -53,6 +56,19 @@ class RoutingHomeClientTest {
         leader = "home-2";
         assertThat(runUntilDone(write, 500)).isCompleted();
         assertThat(executions).containsExactly("home-2");
+    }
+
+    @Test
+    void holdsBackTheWaitingWritesDuringAnElection() {
+        leader = "";
+        CompletableFuture<?> writes = CompletableFuture.allOf(
+                Stream.generate(() -> callLeader(false)).limit(1000).toArray(CompletableFuture<?>[]::new));
+        assertThat(runUntilDone(writes, 2000)).isNotDone();
+        assertThat(declineCount).isBetween(1000, 1200);
+
+        leader = "home-2";
+        assertThat(runUntilDone(writes, 600)).isCompleted();
+        assertThat(executions).hasSize(1000).containsOnly("home-2");
     }
 
     @Test
