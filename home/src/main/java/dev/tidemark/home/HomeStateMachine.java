@@ -1,5 +1,6 @@
 package dev.tidemark.home;
 
+import dev.tidemark.home.leader.ShadowLeader;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.HomeChannel;
 import dev.tidemark.core.catalog.Catalog;
@@ -42,6 +43,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private final RoleContext context;
     private final DocumentStore store;
     private final StoreWriter writer;
+ private final ShadowLeader shadowLeader;
     private final HomeChannel channel;
     private final CommitTimeline timeline;
     private final TermListener termListener;
@@ -60,6 +62,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         this.timeline = timeline;
         this.termListener = termListener;
         writer = new StoreWriter(store);
+ shadowLeader = new ShadowLeader(store);
         applied = adoptStoreState();
         Gauge.builder("tidemark.home.applied.seq.no", () -> applied.seqNo()).register(context.metrics());
         Gauge.builder("tidemark.home.store.seq.no", store::getReadableSeqNo).register(context.metrics());
@@ -84,6 +87,9 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         applied = new AppliedState(
                 position, batch.lastSeqNo(), Objects.requireNonNullElse(batch.tick(), previous.tick()), catalog);
         writer.submitUpdate(new StoreUpdate(applied, batch, entry.deltasBySeqNo()));
+        if (!leading) {
+            var _ = shadowLeader.offerEntry(applied, entry);
+        }
     }
 
     /**
@@ -190,6 +196,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
 
     @Override
     public void close() {
-        writer.close();
+        shadowLeader.close();
+ writer.close();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.home.leader;
 
+import dev.tidemark.core.runtime.EventLoop;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.Json;
@@ -57,15 +58,25 @@ public final class LeaderWarmUp {
     }
 
     private static CompletableFuture<WriteResponse> runWrites(ThreadEventLoop loop, Topology topology) {
-        Leader leader = new Leader(
-                new LeaderTerm(new DiscardingLog(), 1, 1, Settings.DEFAULTS, loop, loop, 1, new SimpleMeterRegistry()),
-                AppliedState.createEmpty(topology),
-                new EmptyStore(),
-                new CommitTimeline(loop.getNanoTime()));
+        Leader leader = createPrivateLeader(loop, AppliedState.createEmpty(topology), new EmptyStore());
         return leader.getCatalogService()
                 .createIndex(new CreateIndexRequest(INDEX_NAME, DEFINITION.getBytes(UTF_8)))
-                .thenCompose(
-                        _ -> leader.getSequencer().executeWrites(recodeMessage(createRequest(), WriteRequest.class)))
+                .thenCompose(_ -> executeRequest(leader, createRequest()));
+    }
+
+    /** Creates a leader that does all its work on {@code loop}, and whose entries are discarded. */
+    static Leader createPrivateLeader(EventLoop loop, AppliedState applied, DocumentReader store) {
+        return new Leader(
+                new LeaderTerm(new DiscardingLog(), 1, 1, Settings.DEFAULTS, loop, loop, 1, new SimpleMeterRegistry()),
+                applied,
+                store,
+                new CommitTimeline(loop.getNanoTime()));
+    }
+
+    /** Also encodes and decodes the request and its response, as the transport would. */
+    static CompletableFuture<WriteResponse> executeRequest(Leader leader, WriteRequest request) {
+        return leader.getSequencer()
+                .executeWrites(recodeMessage(request, WriteRequest.class))
                 .thenApply(response -> recodeMessage(response, WriteResponse.class));
     }
 

@@ -1,0 +1,163 @@
+package dev.tidemark.home.leader;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteOperation.Type;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResponse;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentKey;
+import dev.tidemark.home.store.DocumentReader;
+import dev.tidemark.home.store.DocumentState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * Repeats a follower's first writes on a private leader, which reads the store and changes nothing, so that the write path
+ * is compiled for the real documents before this node leads. On uncompiled code a new leader takes seconds to reach the
+ * offered rate (journal/failover.md). It uses one thread, skips entries while that is busy, and costs nothing without
+ * writes. Thread-safe for one offering thread at a time.
+ */
+public final class ShadowLeader implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShadowLeader.class);
+
+    /** The optimizing compiler takes a method after about 15,000 calls, and some run once per request. */
+    private static final long TOTAL_WRITE_COUNT = 300_000;
+
+    private static final int SINGLE_REQUEST_COUNT = 30;
+    private static final int BULK_WRITE_COUNT = 100;
+    private static final int MAX_PENDING_ENTRY_COUNT = 3;
+
+    /** Keeps the private positions above those of the store, which advances meanwhile. */
+    private static final long SEQ_NO_OFFSET = 1L << 40;
+
+    private final DocumentReader store;
+    private final ThreadEventLoop loop = new ThreadEventLoop("home-shadow-leader");
+    private final List<CompletableFuture<?>> pendingEntries = new ArrayList<>();
+    private long offeredWriteCount;
+
+    // Confined to the loop.
+    private @Nullable Leader leader;
+    private long catalogSeqNo;
+    private long completedSeqNo;
+
+    public ShadowLeader(DocumentReader store) {
+        this.store = store;
+    }
+
+    /** Returns the results of repeating {@code entry}, which led to {@code applied}; none if it is skipped. */
+    public CompletableFuture<List<WriteResult>> offerEntry(AppliedState applied, LogEntry entry) {
+        pendingEntries.removeIf(CompletableFuture::isDone);
+        if (offeredWriteCount >= TOTAL_WRITE_COUNT
+                || pendingEntries.size() >= MAX_PENDING_ENTRY_COUNT
+                || entry.batch().hasCatalog()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        offeredWriteCount += entry.batch().lastSeqNo() - entry.batch().firstSeqNo() + 1;
+        CompletableFuture<List<WriteResult>> results = CompletableFuture.supplyAsync(
+                        () -> repeatWrites(applied, entry), loop)
+                .thenCompose(Function.identity());
+        pendingEntries.add(results);
+        if (offeredWriteCount >= TOTAL_WRITE_COUNT) {
+            LOG.info("the write path is warm after {} writes", offeredWriteCount);
+            var _ = results.whenCompleteAsync((_, _) -> leader = null, loop);
+        }
+        return results;
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    private CompletableFuture<List<WriteResult>> repeatWrites(AppliedState applied, LogEntry entry) {
+        Leader current = leader;
+        if (current == null || catalogSeqNo != applied.catalog().seqNo()) {
+            catalogSeqNo = applied.catalog().seqNo();
+            completedSeqNo = Math.max(completedSeqNo, applied.seqNo() + SEQ_NO_OFFSET);
+            current = LeaderWarmUp.createPrivateLeader(
+                    loop,
+                    new AppliedState(applied.position(), completedSeqNo, applied.tick(), applied.catalog()),
+                    new PrivateReader());
+            leader = current;
+        }
+        List<WriteOperation> operations = new ArrayList<>();
+        for (LogRecord record : entry.batch().decodeRecords()) {
+            if (record instanceof DocumentRecord document) {
+                boolean partial = entry.deltasBySeqNo().containsKey(record.seqNo());
+                operations.add(createOperation(document, partial, applied.catalog()));
+            }
+        }
+        List<CompletableFuture<WriteResponse>> responses = new ArrayList<>();
+        for (int start = 0, end; start < operations.size(); start = end) {
+            end = Math.min(operations.size(), start + (start < SINGLE_REQUEST_COUNT ? 1 : BULK_WRITE_COUNT));
+            responses.add(LeaderWarmUp.executeRequest(current, new WriteRequest(operations.subList(start, end))));
+        }
+        return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> responses.stream()
+                        .flatMap(response -> response.join().results().stream())
+                        .toList())
+                .whenComplete((results, _) -> {
+                    if (results != null) {
+                        results.forEach(result -> completedSeqNo = Math.max(completedSeqNo, result.seqNo()));
+                    }
+                });
+    }
+
+    /** Returns a write like the one that emitted {@code record}. */
+    private static WriteOperation createOperation(DocumentRecord record, boolean partial, Catalog catalog) {
+        String indexName = catalog.findIndex(record.indexId()).orElseThrow().name();
+        if (!(record instanceof DocumentRecord.Put put)) {
+            return new WriteOperation(Type.DELETE, indexName, record.id(), new byte[0], null);
+        }
+        byte[] update = partial ? createUpdateBody(put.source()) : null;
+        return update != null
+                ? new WriteOperation(Type.UPDATE, indexName, put.id(), update, null)
+                : new WriteOperation(Type.INDEX, indexName, put.id(), put.source(), null);
+    }
+
+    /** Returns an update that changes the first top-level number of {@code source}, or null if it has none. */
+    private static byte @Nullable [] createUpdateBody(byte[] source) {
+        try (JsonParser parser = Json.MAPPER.createParser(source)) {
+            parser.nextToken();
+            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                JsonToken token = parser.nextToken();
+                if (token.isNumeric()) {
+                    Number value = token == JsonToken.VALUE_NUMBER_INT
+                            ? (Number) (parser.getNumberValue().longValue() ^ 1)
+                            : (Number) (Math.floor(parser.getDoubleValue()) + 0.25);
+                    return Json.MAPPER.writeValueAsBytes(Map.of("doc", Map.of(name, value)));
+                }
+                parser.skipChildren();
+            }
+            return null;
+        }
+    }
+
+    /** Reports every answered write as stored, which lets the sequencer forget it. */
+    private final class PrivateReader implements DocumentReader {
+        @Override
+        public long getReadableSeqNo() {
+            return completedSeqNo;
+        }
+
+        @Override
+        public DocumentState readDocument(DocumentKey key, boolean withSource) {
+            return store.readDocument(key, withSource);
+        }
+    }
+}
