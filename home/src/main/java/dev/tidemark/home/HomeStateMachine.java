@@ -1,6 +1,5 @@
 package dev.tidemark.home;
 
-import dev.tidemark.home.leader.ShadowLeader;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.HomeChannel;
 import dev.tidemark.core.catalog.Catalog;
@@ -8,6 +7,7 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.consensus.ReplicatedStateMachine;
 import dev.tidemark.home.flow.CommitTimeline;
+import dev.tidemark.home.leader.ShadowLeader;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
@@ -43,7 +43,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private final RoleContext context;
     private final DocumentStore store;
     private final StoreWriter writer;
- private final ShadowLeader shadowLeader;
+    private final ShadowLeader shadowLeader;
     private final HomeChannel channel;
     private final CommitTimeline timeline;
     private final TermListener termListener;
@@ -62,7 +62,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         this.timeline = timeline;
         this.termListener = termListener;
         writer = new StoreWriter(store);
- shadowLeader = new ShadowLeader(store);
+        shadowLeader = new ShadowLeader(store);
         applied = adoptStoreState();
         Gauge.builder("tidemark.home.applied.seq.no", () -> applied.seqNo()).register(context.metrics());
         Gauge.builder("tidemark.home.store.seq.no", store::getReadableSeqNo).register(context.metrics());
@@ -197,6 +197,6 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     @Override
     public void close() {
         shadowLeader.close();
- writer.close();
+        writer.close();
     }
 }

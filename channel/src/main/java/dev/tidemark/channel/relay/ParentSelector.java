@@ -165,7 +165,8 @@ final class ParentSelector {
         List<String> voters = listVotingRelays();
         List<Source> eligible = currentPeers.stream()
                 .filter(peer -> peer.status().upstream().access() != Access.NONE)
-                .sorted(Comparator.comparing((Source peer) -> peer.status().upstream().access())
+                .sorted(Comparator.comparing(
+                                (Source peer) -> peer.status().upstream().access())
                         .thenComparing(peer -> !peer.status().upstream().leader()))
                 .toList();
         // Also if that parent has become useless: the peers may still see this relay as pulling, and would wait for it.
@@ -175,7 +176,8 @@ final class ParentSelector {
                 && context.loop().getNanoTime() - accessGainedNanos
                         < context.loop().scaleTimeout(TAKEOVER_DELAY_NANOS)
                 && currentPeers.stream()
-                        .anyMatch(peer -> peer.status().upstream().leader() || voters.indexOf(peer.address().node()) < voters.indexOf(self));
+                        .anyMatch(peer -> peer.status().upstream().leader()
+                                || voters.indexOf(peer.address().node()) < voters.indexOf(self));
         if (access != Access.NONE && !awaitsStatus) {
             if (eligible.isEmpty()) {
                 return upstreams;

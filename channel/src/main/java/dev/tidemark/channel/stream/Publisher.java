@@ -1,6 +1,5 @@
 package dev.tidemark.channel.stream;
 
-import dev.tidemark.core.config.Role;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.log.SegmentLog;
@@ -14,6 +13,7 @@ import dev.tidemark.channel.stream.StreamMessages.StartPointRequest;
 import dev.tidemark.channel.stream.StreamMessages.Subscribe;
 import dev.tidemark.channel.stream.StreamMessages.Unsubscribe;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.transport.Address;
@@ -153,7 +153,8 @@ public final class Publisher implements AutoCloseable {
         // A relay of another region subscribes to this log node as soon as its parent or its peer fails.
         if (context.endpoint().getAddress().role() == Role.LOG
                 && !context.isInRegion(sender.node())
-                && subscriptions.values().stream().noneMatch(open -> open.subscriber().equals(sender))) {
+                && subscriptions.values().stream()
+                        .noneMatch(open -> open.subscriber().equals(sender))) {
             context.endpoint().primeLiveLane(sender.node(), logBytesPerSecond);
         }
     }

@@ -1,6 +1,5 @@
 package dev.tidemark.channel.uplink;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.Role;
@@ -13,6 +12,7 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the leader by following the log nodes' hints, and avoids the nodes that are not responsive. Thread-safe. */
@@ -42,7 +42,7 @@ public final class RoutingHomeClient implements HomeClient {
 
     public RoutingHomeClient(RoleContext context) {
         this.context = context;
- searchNanos = new AtomicLong(context.loop().getNanoTime() - SEARCH_INTERVAL_NANOS);
+        searchNanos = new AtomicLong(context.loop().getNanoTime() - SEARCH_INTERVAL_NANOS);
     }
 
     @Override

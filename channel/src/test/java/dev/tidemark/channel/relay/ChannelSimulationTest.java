@@ -68,10 +68,14 @@ class ChannelSimulationTest {
         channel.runWrites(Duration.ofSeconds(3));
         for (String region : REGIONS) {
             List<String> voters = List.of(region + "-1", region + "-2", region + "-3");
-            List<String> wanRelays = voters.stream().filter(relay -> "home-1".equals(channel.getLink(relay).parentNode())).toList();
+            List<String> wanRelays = voters.stream()
+                    .filter(relay -> "home-1".equals(channel.getLink(relay).parentNode()))
+                    .toList();
             assertThat(wanRelays).as("WAN relays of %s", region).hasSize(1);
-            assertThat(voters.stream().filter(relay -> !wanRelays.contains(relay)).map(relay -> channel.getLink(relay).parentNode()))
-                .containsExactly(wanRelays.getFirst(), wanRelays.getFirst());
+            assertThat(voters.stream()
+                            .filter(relay -> !wanRelays.contains(relay))
+                            .map(relay -> channel.getLink(relay).parentNode()))
+                    .containsExactly(wanRelays.getFirst(), wanRelays.getFirst());
         }
         assertThat(relays).noneMatch(relay -> channel.getLink(relay).historyMismatch());
     }

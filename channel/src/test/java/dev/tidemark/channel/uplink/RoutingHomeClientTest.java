@@ -1,6 +1,5 @@
 package dev.tidemark.channel.uplink;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.SimulatedChannel;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RoutingHomeClientTest {
@@ -25,7 +25,7 @@ class RoutingHomeClientTest {
             new RoutingHomeClient(channel.network.startRole("eu-index", Role.INDEX, Settings.DEFAULTS));
     private final List<String> executions = new ArrayList<>();
     private String leader = "home-3";
- private int declineCount;
+    private int declineCount;
 
     RoutingHomeClientTest() {
         for (String node : channel.topology.listLogNodes()) {

@@ -6,17 +6,26 @@ import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
 import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.IOUtils;
 
-/** Copies a checkpoint from {@code reader} on the calling thread, with one chunk in flight. */
+/** Copies a checkpoint from {@code reader} and blocks meanwhile. {@code reader} must allow concurrent reads. */
 public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCancelled) {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final int CHUNK_ATTEMPT_COUNT = 5;
+    private static final int MAX_PENDING_CHUNK_COUNT = 4;
 
     /** Bounds the dirty pages, whose write-back would otherwise stall the syncs of other roles on the same disk. */
     private static final long SYNC_INTERVAL_BYTES = 32L * CheckpointProtocol.CHUNK_BYTES;
@@ -53,14 +62,34 @@ public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCanc
         if (!directory.normalize().equals(path.getParent())) {
             throw new IOException("the checkpoint has the invalid file name [" + entry.name() + "]");
         }
-        try (FileOutputStream output = new FileOutputStream(path.toFile())) {
+        try (FileOutputStream output = new FileOutputStream(path.toFile());
+                ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+            Queue<Future<byte[]>> chunks = new ArrayDeque<>();
+            long requestedOffset = 0;
             for (long offset = 0; offset < entry.byteCount(); offset += CheckpointProtocol.CHUNK_BYTES) {
+                while (chunks.size() < MAX_PENDING_CHUNK_COUNT && requestedOffset < entry.byteCount()) {
+                    ReadLogCheckpoint request =
+                            new ReadLogCheckpoint(manifest.checkpointId(), fileIndex, requestedOffset);
+                    chunks.add(readers.submit(() -> readChunk(request, entry)));
+                    requestedOffset += CheckpointProtocol.CHUNK_BYTES;
+                }
                 if (offset > 0 && offset % SYNC_INTERVAL_BYTES == 0) {
                     output.getFD().sync();
                 }
-                output.write(readChunk(new ReadLogCheckpoint(manifest.checkpointId(), fileIndex, offset), entry));
+                output.write(awaitChunk(chunks.remove()));
             }
             output.getFD().sync();
+        }
+    }
+
+    private static byte[] awaitChunk(Future<byte[]> chunk) throws IOException {
+        try {
+            return chunk.get();
+        } catch (ExecutionException e) {
+            throw IOUtils.rethrowAlways(Objects.requireNonNull(e.getCause()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the copy was interrupted");
         }
     }
 

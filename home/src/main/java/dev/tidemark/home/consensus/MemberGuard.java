@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -21,10 +22,14 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class MemberGuard {
+    /** A leader's commit index, and when it arrived. */
+    record LeaderCommit(long index, long receivedNanos) {}
+
     private final RaftPeerId peerId;
     private final RaftGroupId groupId;
     private volatile @Nullable Floors floors;
     private volatile long contactNanos = System.nanoTime();
+    private volatile @Nullable LeaderCommit leaderCommit;
     private volatile CompletableFuture<?> previousAppends = CompletableFuture.completedFuture(null);
 
     MemberGuard(RaftPeerId peerId, RaftGroupId groupId) {
@@ -49,6 +54,11 @@ final class MemberGuard {
     /** Returns when this member last heard a leader or granted a vote. */
     long getContactNanos() {
         return contactNanos;
+    }
+
+    @Nullable
+    LeaderCommit getLeaderCommit() {
+        return leaderCommit;
     }
 
     /** Checks a vote request that this member receives or sends. */
@@ -104,6 +114,7 @@ final class MemberGuard {
             return CompletableFuture.completedFuture(buildStaleLeaderReply(request, current.term()));
         }
         contactNanos = System.nanoTime();
+        recordLeaderCommit(request);
         // Without a previous entry, Ratis would commit a local entry that it has not matched against the leader's.
         CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(
                 request.hasPreviousLog()
@@ -123,6 +134,16 @@ final class MemberGuard {
     /** Returns whether an append has failed. Every later one fails too, so the server must be restarted. */
     boolean hasFailedAppend() {
         return previousAppends.isCompletedExceptionally();
+    }
+
+    /** The request's own commit index is capped at its last entry. A request may also have waited behind a backlog. */
+    private void recordLeaderCommit(AppendEntriesRequestProto request) {
+        LeaderCommit known = leaderCommit;
+        long index = known == null ? RaftLog.INVALID_LOG_INDEX : known.index();
+        for (CommitInfoProto member : request.getCommitInfosList()) {
+            index = Math.max(index, member.getCommitIndex());
+        }
+        leaderCommit = new LeaderCommit(index, contactNanos);
     }
 
     private Floors requireFloors() throws IOException {

@@ -49,6 +49,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     private volatile @Nullable MemberIdentity emptyIdentity;
     private volatile boolean recovered;
+    private volatile boolean following;
     private volatile boolean closed;
     private @Nullable LogRecovery recovery;
     private EventLoop.@Nullable Timer reopenTimer;
@@ -91,7 +92,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     boolean isRecovered() {
-        return recovered;
+        return recovered && following;
     }
 
     void rejoinAsEmpty(String reason) {
@@ -197,6 +198,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         RatisMember stopped = member;
         member = null;
         emptyIdentity = null;
+        following = false;
         if (reopenTimer != null) {
             reopenTimer.cancel();
         }
@@ -231,6 +233,13 @@ final class MemberSupervisor implements LogRecovery.Listener {
             LOG.info("member {} has recovered at {}", current.getIdentity().id(), driver.getAppliedPosition());
             recovered = true;
             stopRecovery();
+        }
+        if (following != current.pollCurrent()) {
+            following = !following;
+            LOG.info(
+                    "the log is {} at {}",
+                    following ? "current" : "behind its leader, or has none,",
+                    driver.getAppliedPosition());
         }
         current.maybeCampaign();
         leaderDuties.checkLeadership(current);

@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.home.consensus.MemberGuard.LeaderCommit;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
 import dev.tidemark.transport.RoleContext;
@@ -66,7 +67,9 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     private final CheckpointFetcher checkpointFetcher;
     private final MemberGuard guard;
     private final LeaderWatchdog watchdog;
+    private final CommitLagTracker lagTracker;
     private final VoteConnections voteConnections;
+    private final ConnectionResetter connectionResetter;
     private final RatisStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -102,6 +105,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         RaftGroupId groupId = RaftGroupId.valueOf(group.id());
         guard = new MemberGuard(peerId, groupId);
         watchdog = new LeaderWatchdog(context);
+        lagTracker = new CommitLagTracker(context.settings().get(ConsensusSettings.ELECTION_TIMEOUT));
         stateMachine = new RatisStateMachine(driver, durablePosition, this);
         server = RaftServer.newBuilder()
                 .setServerId(peerId)
@@ -119,6 +123,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .build();
         division = server.getDivision(groupId);
         voteConnections = new VoteConnections(division);
+        connectionResetter = new ConnectionResetter(division);
     }
 
     void startServer() throws IOException {
@@ -156,10 +161,20 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
     /** Starts a pre-vote if the leader has failed. Called on the loop only. */
     void maybeCampaign() {
+        connectionResetter.resetAfterSilence(context.endpoint()::isResponsive);
         voteConnections.maybeProbeMembers(context.endpoint()::isResponsive);
         if (watchdog.pollCampaign(findLeader().orElse(null), guard.getContactNanos()) && getFloors() != null) {
             LeaderWatchdog.startPreVote(division);
         }
+    }
+
+    /** Returns whether this member leads, or closely follows a leader. Called periodically, on the loop only. */
+    boolean pollCurrent() {
+        long nowNanos = System.nanoTime();
+        long appliedIndex = driver.getAppliedPosition().index();
+        LeaderCommit commit =
+                driver.getLeaderTerm() != null ? new LeaderCommit(appliedIndex, nowNanos) : guard.getLeaderCommit();
+        return commit != null && lagTracker.pollCurrent(commit, appliedIndex, nowNanos);
     }
 
     long getTerm() {

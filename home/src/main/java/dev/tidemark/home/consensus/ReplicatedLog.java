@@ -37,7 +37,8 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Returns the name of the node that is presumed to lead. It is a routing hint. */
     Optional<String> findLeader();
 
-    /** Returns whether this node is a voting member that has applied everything committed before its start. */
+    /** Returns whether this node is a voting member that has applied everything committed before its start, and now
+     * leads or closely follows a leader. */
     boolean isRecovered();
 
     /**

@@ -1,11 +1,11 @@
 package dev.tidemark.home.leader;
 
-import dev.tidemark.core.runtime.EventLoop;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.WriteOperation;

@@ -35,7 +35,8 @@ public final class StoreWriter implements AutoCloseable {
     private final AtomicBoolean flushRequested = new AtomicBoolean();
     private final ThreadEventLoop loop = new ThreadEventLoop("home-store-writer");
     private final ExecutorService encoders = Executors.newFixedThreadPool(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+            // Compression limits a follower's catch-up. At the live rate, one thread at a time is busy.
+            Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 12),
             Thread.ofPlatform().name("home-store-encoder-", 0).daemon().factory());
 
     // Guarded by this.

@@ -151,6 +151,10 @@ final class LogCluster implements AutoCloseable {
         isolatedNodes.add(name);
     }
 
+    void stallConnections(String name) {
+        getProxy(name).stallConnections();
+    }
+
     void healPartition() {
         isolatedNodes.clear();
     }

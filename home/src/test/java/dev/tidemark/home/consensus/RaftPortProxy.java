@@ -6,6 +6,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -19,6 +21,8 @@ final class RaftPortProxy implements Closeable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Predicate<String> isBlocked;
     private final Predicate<String> isDead;
+    private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
+    private final Set<Socket> stalledClients = ConcurrentHashMap.newKeySet();
     private volatile int targetPort;
 
     RaftPortProxy(Predicate<String> isBlocked, Predicate<String> isDead) throws IOException {
@@ -36,6 +40,11 @@ final class RaftPortProxy implements Closeable {
         targetPort = port;
     }
 
+    /** Makes the open connections lose every further byte, like TCP connections in a long retransmission backoff. */
+    void stallConnections() {
+        stalledClients.addAll(clients);
+    }
+
     boolean isRefusing() {
         return targetPort == 0;
     }
@@ -49,6 +58,7 @@ final class RaftPortProxy implements Closeable {
         try {
             while (true) {
                 Socket client = listener.accept();
+                clients.add(client);
                 Thread.ofPlatform().daemon().start(() -> serveConnection(client));
             }
         } catch (IOException _) {
@@ -83,7 +93,9 @@ final class RaftPortProxy implements Closeable {
                     }
                     Thread.sleep(10);
                 }
-                destination.getOutputStream().write(buffer, 0, length);
+                if (!stalledClients.contains(source)) {
+                    destination.getOutputStream().write(buffer, 0, length);
+                }
             }
         } catch (IOException | InterruptedException _) {
             // One side has closed the connection.

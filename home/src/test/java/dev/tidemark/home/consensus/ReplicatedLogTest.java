@@ -42,6 +42,25 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void isolatedFollowerIsNotRecoveredUntilItHasCaughtUpOnNewConnections(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            Node follower = cluster.getNode(cluster.listFollowers().getFirst());
+
+            cluster.isolateNode(follower.name());
+            cluster.writeValues(100, 600);
+            await().until(() -> !follower.log().isRecovered());
+            LogCluster.assertRemainsTrue(() -> !follower.log().isRecovered());
+            cluster.stallConnections(follower.name());
+            cluster.healPartition();
+
+            await().until(follower.log()::isRecovered);
+            assertThat(follower.state().listValues()).hasSizeGreaterThanOrEqualTo(100);
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
     void failsTheBarrierAndAppendsOfADeposedLeader(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
             cluster.startAll();

@@ -122,7 +122,9 @@ final class Connections {
     /** Primes at most one connection of this node per interval, so that the padding never fills a link's queue. */
     void primeLiveLane(String name, long bytesPerSecond) {
         Peer peer = peers.get(name);
-        if (peer != null && System.nanoTime() - primedNanos >= PRIME_INTERVAL_NANOS && peer.primeStripe(bytesPerSecond)) {
+        if (peer != null
+                && System.nanoTime() - primedNanos >= PRIME_INTERVAL_NANOS
+                && peer.primeStripe(bytesPerSecond)) {
             primedNanos = System.nanoTime();
         }
     }

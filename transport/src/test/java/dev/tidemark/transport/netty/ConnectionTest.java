@@ -49,7 +49,12 @@ class ConnectionTest {
                 events.add("closed");
             }
         };
-        return new Connection("peer", Lane.CONTROL, new Connection.Limits(1024, maxUnsentBytes), listener, new SimpleMeterRegistry().counter("sent"));
+        return new Connection(
+                "peer",
+                Lane.CONTROL,
+                new Connection.Limits(1024, maxUnsentBytes),
+                listener,
+                new SimpleMeterRegistry().counter("sent"));
     }
 
     private static final class ExhaustedAllocator extends AbstractByteBufAllocator {

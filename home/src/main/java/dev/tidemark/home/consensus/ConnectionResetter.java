@@ -1,0 +1,69 @@
+package dev.tidemark.home.consensus;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.util.PeerProxyMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the gRPC connections to a member that answers the transport's heartbeats again. TCP doubles its retransmission
+ * timeout during a partition, so the old ones would stay silent for up to as long again. Confined to the loop.
+ */
+final class ConnectionResetter {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectionResetter.class);
+    private static final long MIN_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final RaftServer.Division division;
+    private final Map<RaftPeerId, Long> silenceStartNanos = new HashMap<>();
+
+    ConnectionResetter(RaftServer.Division division) {
+        this.division = division;
+    }
+
+    /** Call it periodically; {@code isResponsive} tests a node name. */
+    void resetAfterSilence(Predicate<String> isResponsive) {
+        long nowNanos = System.nanoTime();
+        List<RaftPeerId> members = division.getRaftConf().getAllPeers().stream()
+                .map(RaftPeer::getId)
+                .toList();
+        silenceStartNanos.keySet().retainAll(members);
+        for (RaftPeerId member : members) {
+            if (!isResponsive.test(MemberId.parseId(member.toString()).node())) {
+                silenceStartNanos.putIfAbsent(member, nowNanos);
+            } else if (silenceStartNanos.remove(member) instanceof Long startNanos
+                    && nowNanos - startNanos >= MIN_SILENCE_NANOS) {
+                Thread.startVirtualThread(() -> resetConnections(member));
+            }
+        }
+    }
+
+    /** Ratis's own reset waits 3 s for the streams of each channel to end, so they are cancelled first. Blocks. */
+    private void resetConnections(RaftPeerId member) {
+        PeerProxyMap<?> clients =
+                GuardedRpcType.getServices(division.getRaftServer()).getProxies();
+        try {
+            Object client = clients.getProxy(member);
+            for (String name : List.of("channel", "hbChannel")) {
+                Field field = client.getClass().getDeclaredField(name);
+                field.setAccessible(true);
+                ((ManagedChannel) field.get(client)).shutdownNow();
+            }
+            clients.resetProxy(member);
+        } catch (IOException | RuntimeException e) {
+            // The server may be closing.
+            LOG.debug("cannot reset the connections to member {}: {}", member, e.toString());
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot read the channels of GrpcServerProtocolClient in this version of Ratis", e);
+        }
+    }
+}
