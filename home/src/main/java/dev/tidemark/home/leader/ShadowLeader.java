@@ -6,7 +6,6 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteOperation.Type;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.api.WriteResult;
@@ -122,12 +121,12 @@ public final class ShadowLeader implements AutoCloseable {
     private static WriteOperation createOperation(DocumentRecord record, boolean partial, Catalog catalog) {
         String indexName = catalog.findIndex(record.indexId()).orElseThrow().name();
         if (!(record instanceof DocumentRecord.Put put)) {
-            return new WriteOperation(Type.DELETE, indexName, record.id(), new byte[0], null);
+            return new WriteOperation(WriteOperation.Type.DELETE, indexName, record.id(), new byte[0], null);
         }
         byte[] update = partial ? createUpdateBody(put.source()) : null;
         return update != null
-                ? new WriteOperation(Type.UPDATE, indexName, put.id(), update, null)
-                : new WriteOperation(Type.INDEX, indexName, put.id(), put.source(), null);
+                ? new WriteOperation(WriteOperation.Type.UPDATE, indexName, put.id(), update, null)
+                : new WriteOperation(WriteOperation.Type.INDEX, indexName, put.id(), put.source(), null);
     }
 
     /** Returns an update that changes the first top-level number of {@code source}, or null if it has none. */
