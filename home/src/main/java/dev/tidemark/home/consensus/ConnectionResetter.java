@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -40,8 +41,8 @@ final class ConnectionResetter {
         for (RaftPeerId member : members) {
             if (!isResponsive.test(MemberId.parseId(member.toString()).node())) {
                 silenceStartNanos.putIfAbsent(member, nowNanos);
-            } else if (silenceStartNanos.remove(member) instanceof Long startNanos
-                    && nowNanos - startNanos >= MIN_SILENCE_NANOS) {
+            } else if (nowNanos - Objects.requireNonNullElse(silenceStartNanos.remove(member), nowNanos)
+                    >= MIN_SILENCE_NANOS) {
                 Thread.startVirtualThread(() -> resetConnections(member));
             }
         }

@@ -1,0 +1,65 @@
+package dev.tidemark.home.leader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.TestTopology;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.consensus.LogPosition;
+import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.home.store.AppliedState;
+import dev.tidemark.home.store.DocumentKey;
+import dev.tidemark.home.store.DocumentReader;
+import dev.tidemark.home.store.DocumentState;
+import dev.tidemark.home.store.SourceDelta;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ShadowLeaderTest {
+    private static final byte[] SOURCE = ("{\"text\":\"" + "x".repeat(300) + "\",\"price\":10}").getBytes(UTF_8);
+
+    @Test
+    void repeatsEachKindOfWriteAgainstAStoreThatIsAhead() {
+        Catalog empty =
+                new Catalog(1, History.EMPTY.appendEpoch(5, 1), TestTopology.TOPOLOGY, List.of(), Settings.DEFAULTS);
+        Catalog catalog = new CatalogEditor(empty, 3, Map.of())
+                .createIndex("items", Layouts.parseLayout(Json.MAPPER.createObjectNode(), null, Settings.DEFAULTS));
+        Batch batch = Batch.encodeRecords(List.of(
+                new DocumentRecord.Put(5, 3, "new", 1, SOURCE),
+                new DocumentRecord.Put(6, 3, "updated", 2, SOURCE),
+                new DocumentRecord.Delete(7, 3, "deleted", 2)));
+        AppliedState applied = new AppliedState(new LogPosition(4, 9), 7, new Tick(4, 1, 3), catalog);
+        LogEntry entry = new LogEntry(5, 3, batch, Map.of(6L, new SourceDelta(2, 300, 1)));
+
+        try (ShadowLeader shadow = new ShadowLeader(new AdvancedStore())) {
+            assertThat(shadow.offerEntry(applied, entry).join())
+                    .extracting(WriteResult::outcome)
+                    .containsExactly(
+                            WriteResult.Outcome.CREATED, WriteResult.Outcome.UPDATED, WriteResult.Outcome.DELETED);
+        }
+    }
+
+    private static final class AdvancedStore implements DocumentReader {
+        @Override
+        public long getReadableSeqNo() {
+            return 1000;
+        }
+
+        @Override
+        public DocumentState readDocument(DocumentKey key, boolean withSource) {
+            return key.id().equals("new")
+                    ? DocumentState.ABSENT
+                    : new DocumentState(DocumentState.Kind.LIVE, 1000, 9, SOURCE, null);
+        }
+    }
+}
