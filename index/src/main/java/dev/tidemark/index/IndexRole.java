@@ -11,6 +11,7 @@ import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.BulkExecutor;
+import dev.tidemark.index.runtime.CpuHeadroom;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.LiveDelayMonitor;
@@ -64,13 +65,15 @@ public final class IndexRole implements ShardViews, AutoCloseable {
     private IndexRole(RoleContext context, Path directory) throws IOException {
         int coreCount = Runtime.getRuntime().availableProcessors();
         LiveDelayMonitor liveDelays = new LiveDelayMonitor(context.loop(), this::executeSearchProbe);
+        BulkExecutor bulkExecutor = createBulkExecutor(context, coreCount, liveDelays);
         IndexExecutors executors = new IndexExecutors(
                 createPool("index-live-", LIVE_THREADS_PER_CORE * coreCount, UnaryOperator.identity()),
                 createPool("index-background-", Math.max(4, coreCount), ThreadPriority::createBulkFactory),
-                createBulkExecutor(context, coreCount, liveDelays),
+                bulkExecutor,
                 createPool("index-disk-", DISK_THREAD_COUNT, UnaryOperator.identity()));
         IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
         storage = new LuceneNodeStorage(directory, metrics);
+        storage.setThrottleFactory(bulkExecutor::createThrottle);
         context.loop().schedulePeriodically(WRITER_VERIFICATION_INTERVAL, storage::expireVerifiedBlocks);
         verificationIntervalNanos = context.settings()
                 .get(IndexSettings.BLOCK_VERIFICATION_INTERVAL)
@@ -151,7 +154,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         pools.forEach(ExecutorService::shutdown);
     }
 
-    private Executor createBulkExecutor(RoleContext context, int coreCount, LiveDelayMonitor liveDelays) {
+    private BulkExecutor createBulkExecutor(RoleContext context, int coreCount, LiveDelayMonitor liveDelays) {
         BulkExecutor executor = new BulkExecutor(
                 context.loop(),
                 new BulkExecutor.Pools(
@@ -159,11 +162,16 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         createPool("index-bulk-", coreCount, ThreadPriority::createBulkFactory)),
                 coreCount,
                 liveDelays,
+                new CpuHeadroom(coreCount, this::getSearchNanos),
                 ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         Gauge.builder("tidemark.backfill.cpu.limit", executor, BulkExecutor::getLimitCores)
                 .description("The cores that backfills may use on this node")
                 .register(context.metrics());
         return executor;
+    }
+
+    private double getSearchNanos() {
+        return warmedUp.isDone() ? searchService.getExecutionNanos() : 0;
     }
 
     private void executeSearchProbe(Runnable probe) {

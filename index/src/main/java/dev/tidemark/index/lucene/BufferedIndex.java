@@ -3,7 +3,6 @@ package dev.tidemark.index.lucene;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.core.runtime.ThreadPriority;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.SpillFile;
 import dev.tidemark.index.memory.Vocabularies;
@@ -43,9 +42,6 @@ final class BufferedIndex {
     private static final long MAX_BUFFER_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final int DELETION_BYTES = 128;
-
-    /** A backfill's flush of this size runs at low priority. */
-    private static final long LARGE_FLUSH_BYTES = 16 << 20;
 
     private static final Executor FLUSH_EXECUTOR =
             task -> Thread.ofPlatform().name("index-flush").daemon().start(task);
@@ -189,7 +185,7 @@ final class BufferedIndex {
     private void startFlush(boolean nextSearchable) throws IOException {
         awaitFlush();
         BufferSegment flushed = buffer;
-        boolean lowPriority = !flushed.isSearchable() && flushed.getAllocatedBytes() >= LARGE_FLUSH_BYTES;
+
         LeafReader documents = buffer.getReader();
         List<Deletion> flushedDeletions = deletions;
         segments.addFirst(buffer);
@@ -198,9 +194,6 @@ final class BufferedIndex {
         bufferStartNanos = System.nanoTime();
         flush = CompletableFuture.supplyAsync(
                 () -> {
-                    if (lowPriority) {
-                        ThreadPriority.lowerCurrentThread();
-                    }
                     try (Closeable _ = flushed::deleteSpillFile) {
                         return writeChanges(flushedDeletions, documents);
                     } catch (IOException e) {

@@ -14,7 +14,7 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
 
 /** A memory-mapped directory whose write errors name the file. The JDK says only "No space left on device". */
 final class FileNamingDirectory extends MMapDirectory {
-    private static final int BUFFER_BYTES = 8192;
+    private static final int BUFFER_BYTES = 64 << 10;
 
     FileNamingDirectory(Path path) throws IOException {
         super(path, NoLockFactory.INSTANCE);

@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.index.runtime.BulkExecutor;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.index.store.ShardStorage;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -39,6 +41,7 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final AtomicInteger backfillCount = new AtomicInteger();
     private final AtomicInteger verificationEpoch = new AtomicInteger();
 
+    private volatile Supplier<BulkExecutor.Throttle> throttleFactory = () -> () -> {};
     private volatile SegmentWarmer segmentWarmer = (_, _) -> {};
 
     /** Guarded by this. */
@@ -96,6 +99,16 @@ public final class LuceneNodeStorage implements NodeStorage {
     /** Sets the warmer of each segment that is flushed, merged, or opened from a commit. */
     public void setSegmentWarmer(SegmentWarmer segmentWarmer) {
         this.segmentWarmer = segmentWarmer;
+    }
+
+    /** Sets the source of the throttle of each flush and merge of a backfill. */
+    public void setThrottleFactory(Supplier<BulkExecutor.Throttle> throttleFactory) {
+        this.throttleFactory = throttleFactory;
+    }
+
+    /** Returns a directory for the output of the calling thread, which is limited as bulk work. */
+    Directory throttleOutput(Directory directory) {
+        return new ThrottledDirectory(directory, throttleFactory.get());
     }
 
     void warmSegments(ShardId shard, List<LeafReader> segments) {

@@ -65,8 +65,8 @@ final class LuceneWriter implements ShardWriter {
 
     private @Nullable LuceneSnapshot latestSnapshot;
 
-    /** Set from the first record of a backfill until its result has been committed. */
-    private boolean backfilling;
+    /** Set from the first record of a backfill until its result has been committed. Flushes and merges read it. */
+    private volatile boolean backfilling;
 
     private boolean closed;
 
@@ -87,7 +87,12 @@ final class LuceneWriter implements ShardWriter {
         directory = new ScratchDirectory(node.openDirectory(path));
         mergePolicy = new ShardMergePolicy();
         IndexWriterConfig config = WriterConfigs.createConfig(
-                schema, mergePolicy, node.getMergeSpace(), segment -> warmSegments(List.of(segment)), failure -> {
+                schema,
+                mergePolicy,
+                node.getMergeSpace(),
+                output -> backfilling ? node.throttleOutput(output) : output,
+                segment -> warmSegments(List.of(segment)),
+                failure -> {
                     if (!destroyed.get()) {
                         onFailure.accept(failure);
                     }

@@ -5,6 +5,7 @@ import dev.tidemark.core.runtime.ThreadPriority;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.IndexCommit;
 import org.apache.lucene.index.IndexDeletionPolicy;
@@ -28,6 +29,7 @@ final class WriterConfigs {
             Schema schema,
             MergePolicy mergePolicy,
             MergeSpace mergeSpace,
+            UnaryOperator<Directory> wrapMergeOutput,
             IndexWriter.IndexReaderWarmer mergeWarmer,
             Consumer<Throwable> onMergeFailure) {
 
@@ -35,7 +37,7 @@ final class WriterConfigs {
                 .setCodec(new MergeCodec())
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(mergePolicy)
-                .setMergeScheduler(new BackgroundMergeScheduler(mergeSpace, onMergeFailure))
+                .setMergeScheduler(new BackgroundMergeScheduler(mergeSpace, wrapMergeOutput, onMergeFailure))
                 // With a warmer, the merge thread opens the new segment, and the next refresh need not read its files.
                 .setMergedSegmentWarmer(mergeWarmer)
                 .setMaxFullFlushMergeWaitMillis(0)
@@ -62,8 +64,10 @@ final class WriterConfigs {
         private final Consumer<Throwable> onFailure;
 
         private final MergeSpace space;
+        private final UnaryOperator<Directory> wrapOutput;
 
-        BackgroundMergeScheduler(MergeSpace space, Consumer<Throwable> onFailure) {
+        BackgroundMergeScheduler(MergeSpace space, UnaryOperator<Directory> wrapOutput, Consumer<Throwable> onFailure) {
+            this.wrapOutput = wrapOutput;
             this.space = space;
             this.onFailure = onFailure;
             int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
@@ -82,7 +86,7 @@ final class WriterConfigs {
 
         @Override
         public Directory wrapForMerge(MergePolicy.OneMerge merge, Directory directory) {
-            return merge.segments.isEmpty() ? directory : super.wrapForMerge(merge, directory);
+            return wrapOutput.apply(merge.segments.isEmpty() ? directory : super.wrapForMerge(merge, directory));
         }
 
         @Override

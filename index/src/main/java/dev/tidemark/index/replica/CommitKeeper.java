@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class CommitKeeper {
     private final TaskScope scope;
     private final ShardStorage storage;
     private final EventLoop loop;
+    private final RandomGenerator random;
     private final Executor executor;
     private final long commitIntervalNanos;
     private final long scrubIntervalNanos;
@@ -60,6 +62,7 @@ final class CommitKeeper {
         this.scope = scope;
         this.storage = storage;
         loop = services.context().loop();
+        random = services.context().random();
         executor = services.executors().disk();
         commitIntervalNanos =
                 services.context().settings().get(IndexSettings.COMMIT_INTERVAL).toNanos();
@@ -167,7 +170,9 @@ final class CommitKeeper {
             // Each commit stalls the shard for a flush and leaves a small segment, so a long backfill commits less
             // often.
             progressIntervalCount = Math.min(2 * progressIntervalCount, MAX_PROGRESS_INTERVAL_COUNT);
-            nextProgressCommitNanos = loop.getNanoTime() + progressIntervalCount * commitIntervalNanos;
+            // The shards of a region start together, and must not all stall at once.
+            nextProgressCommitNanos = loop.getNanoTime()
+                    + (long) (random.nextDouble(0.5, 1) * progressIntervalCount * commitIntervalNanos);
             addCommit(commit);
         });
     }

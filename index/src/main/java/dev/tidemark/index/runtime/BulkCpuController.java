@@ -3,7 +3,7 @@ package dev.tidemark.index.runtime;
 /**
  * Finds the CPU time that live replication and searches leave over on one node (I7). The limit grows linearly while
  * neither is delayed, and otherwise falls below the time in use; never below a tenth of the cores. The signal is the
- * delay itself, so it also covers merges, garbage collection and other tenants. Not thread-safe.
+ * delay itself, so it also covers merges, garbage collection and other tenants. The limit also leaves some of the machine idle, because a saturated one delays searches outside this process too. Not thread-safe.
  */
 final class BulkCpuController {
     /** A third of the 750 ms of lag that a rebuild may cause remains for the node, and spikes need a margin. */
@@ -16,16 +16,23 @@ final class BulkCpuController {
     private static final double MIN_CORES = 0.5;
 
     private static final double GROWTH_SHARE_PER_SECOND = 0.1;
+    private static final double HEADROOM_GAIN_PER_SECOND = 2;
     private static final double DECREASE_FACTOR = 0.75;
 
     /**
      * One control interval.
      *
      * @param usedCores the CPU time of the bulk tasks, per second
+     * @param headroomCores the idle cores beyond the reserve for searches, or the lack of them
      * @param applyDelaySeconds the longest time from the arrival of a live batch until a serving shard had applied it
      * @param searchWaitSeconds the mean time that a search waited for a thread and a core
      */
-    record Sample(double seconds, double usedCores, double applyDelaySeconds, double searchWaitSeconds) {}
+    record Sample(
+            double seconds,
+            double usedCores,
+            double headroomCores,
+            double applyDelaySeconds,
+            double searchWaitSeconds) {}
 
     private final int coreCount;
     private final double guaranteedCores;
@@ -56,7 +63,9 @@ final class BulkCpuController {
             // A limit that is not in use has not been tested, and would admit a burst. An interval of over a second
             // includes the idle time between two backfills.
             boolean inUse = limitCores < 2 * sample.usedCores() + guaranteedCores && growth < guaranteedCores;
-            limitCores += inUse ? growth : -growth;
+            limitCores += inUse
+                    ? Math.min(growth, sample.headroomCores() * HEADROOM_GAIN_PER_SECOND * sample.seconds())
+                    : -growth;
         }
         limitCores = Math.clamp(limitCores, guaranteedCores, coreCount);
     }

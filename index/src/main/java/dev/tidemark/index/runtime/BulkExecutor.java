@@ -3,17 +3,28 @@ package dev.tidemark.index.runtime;
 import dev.tidemark.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * Starts bulk tasks in order, within the CPU limit of a {@link BulkCpuController}. A task is charged its thread's CPU
- * time when it ends. The callers bound the queue. Thread-safe; the state is confined to the event loop.
+ * time when it ends. The flushes and merges of a backfill have threads of their own, and take turns with the tasks through a {@link Throttle}. The callers bound the queue. Thread-safe; the state is confined to the event loop.
  */
 public final class BulkExecutor implements Executor {
     private static final Duration TIMER_INTERVAL = Duration.ofMillis(20);
     private static final long CONTROL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** The CPU time of one turn of a throttled thread: more than the flush of a chunk needs, so that flushes keep up. */
+    private static final long TURN_NANOS = Duration.ofMillis(30).toNanos();
+
+    /** Ends the wait if the event loop has stopped. */
+    private static final long MAX_TURN_WAIT_SECONDS = 2;
+
     private static final double BURST_NANOS = 1e8;
     private static final double NANOS_PER_SECOND = 1e9;
 
@@ -29,6 +40,14 @@ public final class BulkExecutor implements Executor {
         long pollApplyDelayNanos();
     }
 
+    /** Limits the CPU time of one thread, which creates it and then calls it every few milliseconds. */
+    public interface Throttle {
+        void awaitTurn();
+    }
+
+    /** A task, or the start of a turn, which takes no thread of the pools. */
+    private record Entry(Runnable action, boolean isTurn) {}
+
     /**
      * The threads of the tasks. The guaranteed share runs at normal priority: a thread of low priority beside ten
      * runnable ones gets a hundredth of a core, and meanwhile holds locks for which live work waits.
@@ -38,9 +57,10 @@ public final class BulkExecutor implements Executor {
     private final EventLoop loop;
     private final Pools pools;
     private final LiveDelays delays;
+    private final DoubleSupplier headroomCores;
     private final LongSupplier threadCpuNanos;
     private final BulkCpuController controller;
-    private final Queue<Runnable> queue = new ArrayDeque<>();
+    private final Queue<Entry> queue = new ArrayDeque<>();
     private int runningCount;
     private boolean timerScheduled;
     private double budgetNanos;
@@ -48,11 +68,18 @@ public final class BulkExecutor implements Executor {
     private long intervalStartNanos;
     private long intervalCpuNanos;
 
-    /** {@code threadCpuNanos} returns the CPU time of the calling thread. */
-    public BulkExecutor(EventLoop loop, Pools pools, int coreCount, LiveDelays delays, LongSupplier threadCpuNanos) {
+    /** {@code threadCpuNanos} returns the CPU time of the calling thread; {@code headroomCores} is a {@link CpuHeadroom}. */
+    public BulkExecutor(
+            EventLoop loop,
+            Pools pools,
+            int coreCount,
+            LiveDelays delays,
+            DoubleSupplier headroomCores,
+            LongSupplier threadCpuNanos) {
         this.loop = loop;
         this.pools = pools;
         this.delays = delays;
+        this.headroomCores = headroomCores;
         this.threadCpuNanos = threadCpuNanos;
         controller = new BulkCpuController(coreCount);
         refillNanos = loop.getNanoTime();
@@ -67,9 +94,38 @@ public final class BulkExecutor implements Executor {
     @Override
     public void execute(Runnable task) {
         loop.execute(() -> {
-            queue.add(task);
+            queue.add(new Entry(task, false));
             startTasks();
         });
+    }
+
+    public Throttle createThrottle() {
+        long[] turnStartCpuNanos = {threadCpuNanos.getAsLong()};
+        return () -> {
+            long cpuNanos = threadCpuNanos.getAsLong() - turnStartCpuNanos[0];
+            if (cpuNanos >= TURN_NANOS) {
+                turnStartCpuNanos[0] += cpuNanos;
+                requestTurn(cpuNanos)
+                        .completeOnTimeout(null, MAX_TURN_WAIT_SECONDS, TimeUnit.SECONDS)
+                        .join();
+            }
+        };
+    }
+
+    /** Charges the {@code cpuNanos} of the last turn, and returns the start of the next. */
+    CompletableFuture<Void> requestTurn(long cpuNanos) {
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        loop.execute(() -> {
+            queue.add(new Entry(() -> turn.complete(null), true));
+            chargeCpuTime(cpuNanos);
+        });
+        return turn;
+    }
+
+    private void chargeCpuTime(long cpuNanos) {
+        budgetNanos -= (double) cpuNanos;
+        intervalCpuNanos += cpuNanos;
+        startTasks();
     }
 
     private void startTasks() {
@@ -81,8 +137,16 @@ public final class BulkExecutor implements Executor {
         budgetNanos = Math.min(limitCores * BURST_NANOS, budgetNanos + limitCores * (double) (nowNanos - refillNanos));
         refillNanos = nowNanos;
         // One more thread than cores, because a task also waits for locks, the disk and a core.
-        while (!queue.isEmpty() && budgetNanos >= 0 && runningCount < limitCores + 1) {
-            startTask(queue.remove());
+        for (Iterator<Entry> entries = queue.iterator(); entries.hasNext() && budgetNanos >= 0; ) {
+            Entry entry = entries.next();
+            // The running tasks may be waiting for a flush, so its turn must not wait for them.
+            if (entry.isTurn()) {
+                entries.remove();
+                entry.action().run();
+            } else if (runningCount < limitCores + 1) {
+                entries.remove();
+                startTask(entry.action());
+            }
         }
         if (!timerScheduled && (runningCount > 0 || !queue.isEmpty())) {
             timerScheduled = true;
@@ -105,9 +169,7 @@ public final class BulkExecutor implements Executor {
                 long cpuNanos = threadCpuNanos.getAsLong() - startCpuNanos;
                 loop.execute(() -> {
                     runningCount--;
-                    budgetNanos -= (double) cpuNanos;
-                    intervalCpuNanos += cpuNanos;
-                    startTasks();
+                    chargeCpuTime(cpuNanos);
                 });
             }
         });
@@ -118,6 +180,7 @@ public final class BulkExecutor implements Executor {
         controller.addSample(new BulkCpuController.Sample(
                 elapsedNanos / NANOS_PER_SECOND,
                 intervalCpuNanos / elapsedNanos,
+                headroomCores.getAsDouble(),
                 delays.pollApplyDelayNanos() / NANOS_PER_SECOND,
                 delays.pollSearchWaitNanos() / NANOS_PER_SECOND));
         intervalStartNanos = nowNanos;

@@ -84,6 +84,11 @@ public final class ShardSearchService implements AutoCloseable {
         return service;
     }
 
+    /** Returns the total execution time of all reads so far. */
+    public double getExecutionNanos() {
+        return executionTimer.totalTime(TimeUnit.NANOSECONDS);
+    }
+
     /** Returns an executor whose tasks queue with the searches. */
     public Executor getExecutor() {
         return task -> workers.submitRead(() -> {

@@ -13,6 +13,7 @@ import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,12 +31,14 @@ class BulkExecutorTest {
                     task -> loop.schedule(TASK_TIME, task), task -> loop.schedule(getLowPriorityTaskTime(), task)),
             8,
             monitor,
+            this::getHeadroomCores,
             this::getCpuNanos);
     private long cpuNanos;
     private long tickCpuNanos;
     private double usedCores;
     private double spareCoresForApply = 100;
     private double spareCoresForSearch = 100;
+    private double idleCores = 100;
     private boolean serving = true;
     private int lowPrioritySlowdown = 1;
 
@@ -74,7 +77,7 @@ class BulkExecutorTest {
     @Test
     void startsAtATenthAfterAnIdleInterval() {
         BulkCpuController controller = new BulkCpuController(8);
-        controller.addSample(new BulkCpuController.Sample(60, 0.001, 0, 0));
+        controller.addSample(new BulkCpuController.Sample(60, 0.001, 8, 0, 0));
         assertThat(controller.getLimitCores()).isEqualTo(0.8);
     }
 
@@ -90,6 +93,31 @@ class BulkExecutorTest {
             steps.execute(() -> {});
         }
         assertThat(pools).containsExactly("live", "background", "live", "live", "background");
+    }
+
+    @Test
+    void leavesTheReserveIdleBeforeAnythingIsDelayed() {
+        idleCores = 3;
+        assertThat(measureUsedCores()).isBetween(2.7, 3.1);
+    }
+
+    @Test
+    void chargesFlushesToTheSameLimitAndGivesThemTurns() {
+        spareCoresForApply = -1;
+        long[] flushCpuNanos = {0};
+        flushRepeatedly(flushCpuNanos);
+        assertThat(measureUsedCores()).isBetween(0.78, 0.85);
+        assertThat(flushCpuNanos[0]).isPositive();
+    }
+
+    @Test
+    void flushHasTurnsWhileEveryTaskWaitsForIt() {
+        BulkExecutor blocked =
+                new BulkExecutor(loop, new BulkExecutor.Pools(_ -> {}, _ -> {}), 8, monitor, () -> 8, () -> 0);
+        IntStream.range(0, 20).forEach(_ -> blocked.execute(() -> {}));
+        CompletableFuture<Void> turn = blocked.requestTurn(TASK_TIME.toNanos());
+        simulation.runFor(Duration.ofMillis(200));
+        assertThat(turn).isDone();
     }
 
     @Test
@@ -125,6 +153,15 @@ class BulkExecutorTest {
         return (cpuNanos - startCpuNanos) / 20e9;
     }
 
+    private void flushRepeatedly(long[] flushCpuNanos) {
+        var _ = executor.requestTurn(TASK_TIME.toNanos())
+                .thenRun(() -> loop.schedule(TASK_TIME, () -> {
+                    cpuNanos += TASK_TIME.toNanos();
+                    flushCpuNanos[0] += TASK_TIME.toNanos();
+                    flushRepeatedly(flushCpuNanos);
+                }));
+    }
+
     private void submitRepeatedly() {
         executor.execute(() -> {
             cpuNanos += TASK_TIME.toNanos();
@@ -134,6 +171,10 @@ class BulkExecutorTest {
 
     private Duration getLowPriorityTaskTime() {
         return TASK_TIME.multipliedBy(lowPrioritySlowdown);
+    }
+
+    private double getHeadroomCores() {
+        return idleCores - usedCores;
     }
 
     private long getCpuNanos() {
