@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -22,6 +23,7 @@ import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileReader;
@@ -35,6 +37,7 @@ import org.rocksdb.WriteBatch;
  */
 final class Database implements AutoCloseable {
     private static final int FORMAT_VERSION = 2;
+    private static final int WARMED_BYTES_PER_STEP = 768 << 10;
     private static final byte[] PROGRESS_KEY = "progress".getBytes(UTF_8);
     private static final byte[] CATALOG_KEY = "catalog".getBytes(UTF_8);
 
@@ -47,6 +50,18 @@ final class Database implements AutoCloseable {
     private final ColumnFamilyHandle metadata;
     private final ColumnFamilyHandle sources;
     private final SourceDictionaries dictionaries;
+
+    /**
+     * Only the writer fills it, after each write batch and before that batch counts as readable. So a cached row is at most
+     * one unfinished write behind RocksDB. Rows of a deleted index stay until they are evicted; no write reads them,
+     * because index ids never repeat.
+     */
+    private final RowCache rowCache;
+
+    /** Null once {@link #warmRowCache} has ended. */
+    private byte @Nullable [] nextWarmedKey = {};
+
+    private long warmedBytes;
 
     Database(Path directory, StoreOptions options, boolean readOnly) throws RocksDBException {
         this.directory = directory;
@@ -61,6 +76,7 @@ final class Database implements AutoCloseable {
         metadata = families.get(1);
         sources = families.get(2);
         dictionaries = new SourceDictionaries(db, sources, options.write);
+        rowCache = new RowCache(options.rowCacheBytes);
     }
 
     /** Returns the state, or empty if no entry has been applied. */
@@ -92,26 +108,53 @@ final class Database implements AutoCloseable {
 
     DocumentState readDocument(DocumentKey key, boolean withSource) throws RocksDBException {
         byte[] keyBytes = key.encodeKey();
+        byte[] cached = rowCache.findValue(keyBytes);
+        DocumentState state =
+                cached == null ? null : completeState(key, keyBytes, MetadataRow.decodeValue(cached), withSource);
         long incompleteSeqNo = 0;
-        while (true) {
+        while (state == null) {
             byte[] value = db.get(metadata, options.read, keyBytes);
             if (value == null) {
                 return DocumentState.ABSENT;
             }
             MetadataRow row = MetadataRow.decodeValue(value);
-            if (!withSource || row.kind() != DocumentState.Kind.LIVE) {
-                return row.toState(null);
-            }
-            byte[] base = db.get(sources, options.read, keyBytes);
-            byte[] source = row.restoreSource(base, dictionaries.findCodec(key.indexId(), options.read));
-            if (source != null) {
-                return row.toState(source);
-            }
+            state = completeState(key, keyBytes, row, withSource);
             // A write between the lookups has replaced the metadata too.
-            if (row.seqNo() == incompleteSeqNo) {
+            if (state == null && row.seqNo() == incompleteSeqNo) {
                 throw row.createMissingSourceFailure(key.id());
             }
             incompleteSeqNo = row.seqNo();
+        }
+        return state;
+    }
+
+    /** Returns null if the source is needed and is not the one that {@code row} rests on. */
+    private @Nullable DocumentState completeState(DocumentKey key, byte[] keyBytes, MetadataRow row, boolean withSource)
+            throws RocksDBException {
+        if (!withSource || row.kind() != DocumentState.Kind.LIVE) {
+            return row.toState(null);
+        }
+        byte[] base = db.get(sources, options.read, keyBytes);
+        byte[] source = row.restoreSource(base, dictionaries.findCodec(key.indexId(), options.read));
+        return source == null ? null : row.toState(source);
+    }
+
+    /** Copies the next rows into the row cache, until it has been filled once. Only the writer may call it. */
+    void warmRowCache() throws RocksDBException {
+        if (nextWarmedKey == null) {
+            return;
+        }
+        try (ReadOptions readOptions = new ReadOptions();
+                RocksIterator rows = db.newIterator(metadata, readOptions.setFillCache(false))) {
+            long endBytes = warmedBytes + WARMED_BYTES_PER_STEP;
+            for (rows.seek(nextWarmedKey); rows.isValid() && warmedBytes < endBytes; rows.next()) {
+                byte[] key = rows.key();
+                byte[] value = rows.value();
+                rowCache.putValue(key, value);
+                warmedBytes += key.length + value.length;
+            }
+            rows.status();
+            nextWarmedKey = rows.isValid() && warmedBytes < rowCache.getByteCount() ? rows.key() : null;
         }
     }
 
@@ -145,6 +188,9 @@ final class Database implements AutoCloseable {
             Progress progress = new Progress(FORMAT_VERSION, state.position(), state.seqNo(), state.tick());
             batch.put(PROGRESS_KEY, Json.BINARY_MAPPER.writeValueAsBytes(progress));
             db.write(options.write, batch);
+        }
+        for (EncodedUpdates.Change change : updates.changes()) {
+            rowCache.putValue(change.key(), change.metadata());
         }
         for (Map.Entry<Long, Long> plainBytes : updates.plainBytesByIndex().entrySet()) {
             dictionaries.addPlainBytes(plainBytes.getKey(), plainBytes.getValue());
@@ -222,5 +268,6 @@ final class Database implements AutoCloseable {
         db.cancelAllBackgroundWork(true);
         families.forEach(ColumnFamilyHandle::close);
         db.close();
+        rowCache.close();
     }
 }

@@ -31,6 +31,10 @@ public record DocumentKey(long indexId, String id) implements Comparable<Documen
                 .array();
     }
 
+    static long decodeIndexId(byte[] key) {
+        return ByteBuffer.wrap(key).getLong();
+    }
+
     static long decodeHash(byte[] key) {
         return Integer.toUnsignedLong(ByteBuffer.wrap(key).getInt(Long.BYTES));
     }

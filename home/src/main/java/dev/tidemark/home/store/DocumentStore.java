@@ -128,6 +128,14 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         });
     }
 
+    /** Counts as a call that changes the state. */
+    void warmRowCache() {
+        useDatabase(database -> {
+            database.warmRowCache();
+            return true;
+        });
+    }
+
     List<String> listTableFiles() {
         return useDatabase(Database::listTableFiles);
     }

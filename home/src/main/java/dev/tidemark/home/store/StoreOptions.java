@@ -35,6 +35,7 @@ final class StoreOptions implements AutoCloseable {
     final DBOptions database;
     final ColumnFamilyOptions metadata;
     final ColumnFamilyOptions sources;
+    final long rowCacheBytes;
 
     /** The Raft log is the write-ahead log. */
     final WriteOptions write = register(new WriteOptions()).setDisableWAL(true);
@@ -45,7 +46,8 @@ final class StoreOptions implements AutoCloseable {
             register(new FlushOptions()).setWaitForFlush(false).setAllowWriteStall(true);
 
     /**
-     * Splits {@code memoryBytes} between the memtables and the block cache of the metadata. The page cache holds the sources. Indexes and filters stay with their open files, outside that budget.
+     * Splits {@code memoryBytes} between the memtables, and the row and block caches of the metadata. The page cache
+     * holds the sources. Indexes and filters stay with their open files, outside that budget.
      *
      * @param beforeFlush runs before any write becomes durable, after that write has returned
      */
@@ -69,8 +71,9 @@ final class StoreOptions implements AutoCloseable {
                 .setKeepLogFileNum(3)
                 .setMaxLogFileSize(16 * MIB);
         long memtableBytes = Math.min(memoryBytes / 10, 128 * MIB);
-        Cache blockCache = register(
-                new HyperClockCache(memoryBytes - MEMTABLE_COUNT * (memtableBytes * 3 / 2), BLOCK_BYTES, -1, false));
+        long cacheBytes = memoryBytes - MEMTABLE_COUNT * (memtableBytes * 3 / 2);
+        rowCacheBytes = cacheBytes * 2 / 3;
+        Cache blockCache = register(new HyperClockCache(cacheBytes - rowCacheBytes, BLOCK_BYTES, -1, false));
         metadata = createFamilyOptions(memtableBytes / 2, new BlockBasedTableConfig().setBlockCache(blockCache));
         // Only a live document's source is looked up, so the last level needs no filters.
         sources = createFamilyOptions(memtableBytes, new BlockBasedTableConfig().setNoBlockCache(true))

@@ -46,6 +46,7 @@ public final class StoreWriter implements AutoCloseable {
     public StoreWriter(DocumentStore store) {
         this.store = store;
         loop.schedulePeriodically(MAINTENANCE_INTERVAL, () -> runIfUsable(this::maintainDurablePosition));
+        loop.schedulePeriodically(MAINTENANCE_INTERVAL, () -> runIfUsable(store::warmRowCache));
     }
 
     /** Queues {@code update}, and blocks while the queue is full. */

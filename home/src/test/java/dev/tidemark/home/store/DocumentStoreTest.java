@@ -120,9 +120,13 @@ class DocumentStoreTest {
         assertThat(states.values()).anyMatch(state -> state.delta() != null);
         assertScanMatches(store, 0);
         assertScanMatches(store, seqNo - 1_000);
-        states.forEach((id, state) -> assertThat(
-                        store.readDocument(new DocumentKey(INDEX_ID, id), true).source())
-                .isEqualTo(state.source()));
+        // The first pass reads every row from RocksDB, and the second from the row cache.
+        for (int pass = 0; pass < 2; pass++) {
+            states.forEach((id, state) -> assertThat(store.readDocument(new DocumentKey(INDEX_ID, id), true))
+                    .usingRecursiveComparison()
+                    .isEqualTo(state));
+            store.warmRowCache();
+        }
         long sourceBytes = states.values().stream()
                 .mapToLong(DocumentState::getSourceLength)
                 .sum();
