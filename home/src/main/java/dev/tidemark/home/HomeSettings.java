@@ -24,7 +24,7 @@ public final class HomeSettings {
         return Long.parseLong(text);
     });
 
-    /** The native memory for the store's memtables and block cache; {@code 0b} selects half of the heap size. */
+    /** The native memory for the store's memtables and caches; {@code 0b} selects half of the heap size. */
     public static final Setting<Long> STORE_MEMORY = Setting.ofBytes("store.memory", "0b");
 
     /** The time between two verifications of all checksums in the store. */

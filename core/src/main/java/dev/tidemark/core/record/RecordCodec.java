@@ -25,6 +25,18 @@ public final class RecordCodec {
     private RecordCodec() {}
 
     public static byte[] encodeRecords(List<? extends LogRecord> records, boolean compressed) {
+        BytesRef plain = encodePlain(records);
+        return compressed
+                ? BlockCompressor.compressBlock(plain, BlockCompressor.DEFAULT_LEVEL)
+                : Arrays.copyOf(plain.bytes, plain.length);
+    }
+
+    /** Compresses with less effort than {@link #encodeRecords}. */
+    public static byte[] compressRecordsFast(List<? extends LogRecord> records) {
+        return BlockCompressor.compressBlock(encodePlain(records), BlockCompressor.FAST_LEVEL);
+    }
+
+    private static BytesRef encodePlain(List<? extends LogRecord> records) {
         long expectedBytes = 1;
         for (LogRecord record : records) {
             expectedBytes +=
@@ -42,9 +54,7 @@ public final class RecordCodec {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return compressed
-                ? BlockCompressor.compressBlock(output.bytes.get())
-                : Arrays.copyOf(output.bytes.bytes(), output.bytes.length());
+        return output.bytes.get();
     }
 
     public static List<LogRecord> decodeRecords(byte[] encoded) {

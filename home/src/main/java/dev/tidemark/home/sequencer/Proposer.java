@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Proposer {
     private static final int FULL_BATCH_BYTES = 512 << 10;
 
+    /** Batches this large arise when the leader is short of CPU time, and their size makes up for a weaker compression. */
+    private static final int FAST_COMPRESSION_BYTES = 320 << 10;
+
     /** The size of a batch after which the next one gets the whole batch interval. */
     private static final int BUSY_RECORD_COUNT = 80;
 
@@ -294,7 +297,9 @@ public final class Proposer {
                 proposal.firstSeqNo,
                 last.seqNo(),
                 last instanceof Tick lastTick ? lastTick : null,
-                RecordCodec.encodeRecords(proposal.records, true));
+                proposal.recordBytes >= FAST_COMPRESSION_BYTES
+                        ? RecordCodec.compressRecordsFast(proposal.records)
+                        : RecordCodec.encodeRecords(proposal.records, true));
         return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch, proposal.deltasBySeqNo)
                 .encodeEntry();
     }

@@ -2,6 +2,7 @@ package dev.tidemark.home.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -67,10 +68,15 @@ final class StoreOptions implements AutoCloseable {
                 .setListeners(List.of(flushListener))
                 .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 6))
                 .setBytesPerSync(MIB)
+                // Otherwise a table file fills the disk's queue, and the Raft log's syncs wait behind it.
+                .setStrictBytesPerSync(true)
                 .setAllowFAllocate(false)
                 .setKeepLogFileNum(3)
                 .setMaxLogFileSize(16 * MIB);
-        long memtableBytes = Math.min(memoryBytes / 10, 128 * MIB);
+        // With equal sizes all log nodes would flush and compact at the same time, so that no majority had an idle
+        // disk.
+        long memtableBytes = (long) (Math.min(memoryBytes / 10, 144 * MIB)
+                * ThreadLocalRandom.current().nextDouble(0.8, 1));
         long cacheBytes = memoryBytes - MEMTABLE_COUNT * (memtableBytes * 3 / 2);
         rowCacheBytes = cacheBytes * 2 / 3;
         Cache blockCache = register(new HyperClockCache(cacheBytes - rowCacheBytes, BLOCK_BYTES, -1, false));

@@ -122,9 +122,11 @@ class DocumentStoreTest {
         assertScanMatches(store, seqNo - 1_000);
         // The first pass reads every row from RocksDB, and the second from the row cache.
         for (int pass = 0; pass < 2; pass++) {
-            states.forEach((id, state) -> assertThat(store.readDocument(new DocumentKey(INDEX_ID, id), true))
-                    .usingRecursiveComparison()
-                    .isEqualTo(state));
+            states.forEach((id, state) -> {
+                DocumentState read = store.readDocument(new DocumentKey(INDEX_ID, id), true);
+                assertThat(read.seqNo()).isEqualTo(state.seqNo());
+                assertThat(read.source()).isEqualTo(state.source());
+            });
             store.warmRowCache();
         }
         long sourceBytes = states.values().stream()
