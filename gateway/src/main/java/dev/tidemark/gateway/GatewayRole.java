@@ -23,6 +23,7 @@ import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.gateway.verify.VerifyRoutes;
 import dev.tidemark.gateway.write.WriteRoutes;
+import dev.tidemark.home.HomeSettings;
 import dev.tidemark.transport.RoleContext;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -33,8 +34,8 @@ import java.util.concurrent.Executors;
 
 /** The HTTP API of one node. It keeps no state on disk. */
 public final class GatewayRole implements AutoCloseable {
-    private static final List<Setting<?>> RUNTIME_SETTINGS =
-            List.of(ChannelSettings.BACKFILL_MAX_RATE, ChannelSettings.BACKFILL_ADAPTIVE);
+    private static final List<Setting<?>> RUNTIME_SETTINGS = List.of(
+            ChannelSettings.BACKFILL_MAX_RATE, ChannelSettings.BACKFILL_ADAPTIVE, HomeSettings.REPLICAS_BY_REGION);
 
     private final ExecutorService workers = Executors.newFixedThreadPool(
             Math.max(2, Runtime.getRuntime().availableProcessors()),

@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.home.HomeSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,11 +23,18 @@ import org.jspecify.annotations.Nullable;
  * The transitions from {@code catalog} to the catalog at {@code seqNo}, as pure functions. Each throws an {@link
  * ApiException} if it is not legal, and returns {@code catalog} itself if it changes nothing.
  *
- * @param replicaCountsByRegion overrides a layout's replica count
+ * @param replicaCountsByRegion the configured overrides of a layout's replica count
  */
 public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> replicaCountsByRegion) {
     /** Exceeds the count of rebuilds that only an unreachable region may have seen. */
     private static final int SKIPPED_GENERATION_COUNT = 100;
+
+    /** Returns the overrides of replica counts that were set at run time, or else the configured ones. */
+    Map<String, Integer> resolveReplicaCounts() {
+        return catalog.settings().values().containsKey(HomeSettings.REPLICAS_BY_REGION.key())
+                ? catalog.settings().get(HomeSettings.REPLICAS_BY_REGION)
+                : replicaCountsByRegion;
+    }
 
     public Catalog createIndex(String name, Layout layout) {
         IndexNames.checkName(name);
@@ -44,6 +52,14 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     }
 
     public Catalog updateSettings(Map<String, String> values, List<String> removedKeys) {
+        List<String> regions = catalog.topology().listRegions();
+        for (String region :
+                new Settings(values).get(HomeSettings.REPLICAS_BY_REGION).keySet()) {
+            if (!regions.contains(region)) {
+                throw ApiException.illegalArgument("[" + HomeSettings.REPLICAS_BY_REGION.key()
+                        + "] has the unknown region [" + region + "]; expected one of " + regions);
+            }
+        }
         Map<String, String> merged = new TreeMap<>(catalog.settings().values());
         merged.putAll(values);
         removedKeys.forEach(merged::remove);
@@ -184,7 +200,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
 
     private Generation createGeneration(int number, Layout layout, Generation.Source source) {
         return new Generation(
-                number, seqNo, layout, source, ShardPlacement.placeShards(catalog, layout, replicaCountsByRegion));
+                number, seqNo, layout, source, ShardPlacement.placeShards(catalog, layout, resolveReplicaCounts()));
     }
 
     /** Replaces the state of {@code index}, and keeps only the generations that are in use. */

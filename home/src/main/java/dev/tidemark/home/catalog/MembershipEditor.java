@@ -126,6 +126,11 @@ public final class MembershipEditor {
                 : generation);
     }
 
+    /** The settings include the replica counts by region. */
+    public Catalog updateSettings(Map<String, String> values, List<String> removedKeys) {
+        return editor.updateSettings(values, removedKeys);
+    }
+
     /** Returns {@code next}, unless its balanced placement would raise the replicas of a node beyond {@code maxCount}. */
     public Catalog checkReplicasPerNode(Catalog next, int maxCount) {
         for (String region : next.topology().listRegions()) {
@@ -181,10 +186,12 @@ public final class MembershipEditor {
 
     private int computeReplicasPerNode(Catalog source, String region) {
         int nodeCount = source.topology().listActiveNodes(region, Role.INDEX).size();
+        CatalogEditor sourceEditor = new CatalogEditor(source, editor.seqNo(), editor.replicaCountsByRegion());
         int replicaCount = source.indexes().stream()
                 .flatMap(index -> ShardBalancer.listGenerations(index, region).stream())
                 .map(Generation::layout)
-                .mapToInt(layout -> layout.shardCount() * ShardBalancer.countCopies(editor, region, layout, nodeCount))
+                .mapToInt(layout ->
+                        layout.shardCount() * ShardBalancer.countCopies(sourceEditor, region, layout, nodeCount))
                 .sum();
         return Math.ceilDiv(replicaCount, Math.max(1, nodeCount));
     }
@@ -204,7 +211,7 @@ public final class MembershipEditor {
         List<Generation> generations = index.generations().stream()
                 .map(generation -> generation.withPlacement(
                         region,
-                        ShardPlacement.placeShards(base, generation.layout(), editor.replicaCountsByRegion())
+                        ShardPlacement.placeShards(base, generation.layout(), editor.resolveReplicaCounts())
                                 .getOrDefault(region, List.of())))
                 .toList();
         IndexMetadata placed =

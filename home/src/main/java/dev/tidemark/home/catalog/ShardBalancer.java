@@ -102,7 +102,7 @@ final class ShardBalancer {
 
     /** Returns the copies that each shard has in a region of {@code nodeCount} active index nodes. */
     static int countCopies(CatalogEditor editor, String region, Layout layout, int nodeCount) {
-        return Math.min(editor.replicaCountsByRegion().getOrDefault(region, layout.replicaCount()) + 1, nodeCount);
+        return Math.min(editor.resolveReplicaCounts().getOrDefault(region, layout.replicaCount()) + 1, nodeCount);
     }
 
     /** Drains and replica counts come first. Balancing waits for a rebuild, whose cutover changes the loads. */

@@ -92,7 +92,7 @@ public final class LeaderService {
         registerChange(
                 AllowCutoverRequest.class,
                 (editor, request) -> editor.allowCutover(request.indexName(), request.region()));
-        registerChange(
+        registerMembershipChange(
                 UpdateSettingsRequest.class,
                 (editor, request) -> editor.updateSettings(request.values(), request.removedKeys()));
         ClusterReporter reporter = new ClusterReporter(context.metrics());

@@ -116,7 +116,8 @@ class MembershipTest {
         maxMoveCount = 0;
         createIndex("items", 6, 1);
         IntStream.range(0, 27).forEach(i -> addNode("new-" + i, "eu", Role.INDEX));
-        change(editor -> editor.setReplicaCount("items", 14));
+        assertThatThrownBy(() -> setReplicaCounts("ue:14")).hasMessageContaining("unknown region [ue]");
+        setReplicaCounts("eu:14");
 
         List<Integer> roundSizes = new ArrayList<>();
         while (reconcileOnce()) {
@@ -321,6 +322,10 @@ class MembershipTest {
     private void createIndex(String name, int shardCount, int replicaCount) {
         catalog = createEditor().createIndex(name, new Layout(shardCount, replicaCount, false, "{}", "{}"));
         completeCopies();
+    }
+
+    private void setReplicaCounts(String counts) {
+        change(editor -> editor.updateSettings(Map.of("index.replicas_by_region", counts), List.of()));
     }
 
     private void addNode(String name, String region, Role... roles) {
