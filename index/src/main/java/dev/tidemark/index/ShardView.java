@@ -1,5 +1,7 @@
 package dev.tidemark.index;
 
+import dev.tidemark.index.search.cache.CachedShard;
+import java.util.function.Supplier;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import org.apache.lucene.search.IndexSearcher;
@@ -11,6 +13,11 @@ public interface ShardView extends AutoCloseable {
     Layout getLayout();
 
     IndexSearcher getSearcher();
+
+    /** Returns the result of {@code factory}, or that of an earlier call on any view of the same reader. */
+    default CachedShard getCachedShard(Supplier<CachedShard> factory) {
+        return factory.get();
+    }
 
     @Override
     void close();

@@ -1,5 +1,7 @@
 package dev.tidemark.index;
 
+import dev.tidemark.index.search.cache.CachedShard;
+import java.util.function.Supplier;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.lucene.LuceneSnapshot;
@@ -20,6 +22,11 @@ record SnapshotView(ShardId shard, Layout layout, LuceneSnapshot snapshot) imple
     @Override
     public IndexSearcher getSearcher() {
         return snapshot.getSearcher();
+    }
+
+    @Override
+    public CachedShard getCachedShard(Supplier<CachedShard> factory) {
+        return snapshot.getCachedShard(factory);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.search.cache.CachedShard;
+import java.util.function.Supplier;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
@@ -35,6 +37,7 @@ public final class LuceneSnapshot implements Snapshot {
     private final MultiReader reader;
     private final IndexSearcher searcher;
     private final @Nullable LuceneWriter writer;
+ private volatile @Nullable CachedShard cachedShard;
 
     /**
      * Takes over one reference to {@code base}, which belongs to {@code writer}, or to a commit if that is null.
@@ -60,6 +63,16 @@ public final class LuceneSnapshot implements Snapshot {
 
     public IndexSearcher getSearcher() {
         return searcher;
+    }
+
+    /** Calls {@code factory} on first use. Racing threads may each call it, which is harmless. */
+    public CachedShard getCachedShard(Supplier<CachedShard> factory) {
+        CachedShard result = cachedShard;
+        if (result == null) {
+            result = factory.get();
+            cachedShard = result;
+        }
+        return result;
     }
 
     static List<LeafReader> listLeaves(DirectoryReader reader) {

@@ -57,7 +57,7 @@ abstract class MutableSegment {
                 reader = base;
             } else {
                 long[] words = Arrays.copyOf(liveDocs.getBits(), FixedBitSet.bits2words(base.maxDoc()));
-                reader = new LiveDocsReader(base, new FixedBitSet(words, base.maxDoc()).asReadOnlyBits(), liveCount);
+                reader = new LiveDocsReader(base, new FixedBitSet(words, base.maxDoc()), liveCount);
             }
         }
         return reader;

@@ -1,5 +1,7 @@
 package dev.tidemark.index.memory;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
@@ -15,6 +17,15 @@ final class InvertedIndex implements OccurrenceStore {
     private static final int POSITION = 1;
     private static final int NEXT = 2;
     private static final int OCCURRENCE_LENGTH = 3;
+
+    private static final int MIN_COPIED_LIST_LENGTH = 16;
+
+    /** The encoded occurrences of a term up to the one at {@code lastIndex}. Immutable. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record ListCopy(long[] occurrences, int lastIndex) {}
+
+    /** The long lists that have been read, by term id. Following a link costs a cache miss, so views share them. */
+    private final Map<Integer, ListCopy> listCopies = new ConcurrentHashMap<>();
 
     private final ArrayAllocator allocator;
     private final TermTable terms;
@@ -79,12 +90,12 @@ final class InvertedIndex implements OccurrenceStore {
 
     @Override
     public View createView() {
-        return new ListView(terms.createView(), lists, occurrences, endIndex, docCount, postingCount);
+        return new ListView(terms.createView(), lists, occurrences, endIndex, docCount, postingCount, listCopies);
     }
 
     @SuppressWarnings("ArrayRecordComponent")
     private record ListView(
-            TermTable.View terms, int[] lists, int[] occurrences, int endIndex, int docCount, long postingCount)
+            TermTable.View terms, int[] lists, int[] occurrences, int endIndex, int docCount, long postingCount, Map<Integer, ListCopy> listCopies)
             implements View {
         @Override
         public int getOccurrenceCount() {
@@ -93,15 +104,29 @@ final class InvertedIndex implements OccurrenceStore {
 
         @Override
         public LongsRef readOccurrences(int termId) {
-            long[] result = new long[4];
-            int count = 0;
+            ListCopy copy = listCopies.get(termId);
+            long[] result = copy == null ? LongsRef.EMPTY_LONGS : copy.occurrences();
+            int count = result.length;
+            int lastIndex = copy == null ? 0 : copy.lastIndex();
+            if (lastIndex >= endIndex) {
+                // The copy is from a later view, and a view has whole documents.
+                int lastDocId = occurrences[endIndex - OCCURRENCE_LENGTH + DOC_ID];
+                // No occurrence has the position -1, so the search misses just before those of later documents.
+                long key = OccurrenceStore.encodeOccurrence(lastDocId + 1, 0) - 1;
+                return new LongsRef(result, 0, -Arrays.binarySearch(result, key) - 1);
+            }
             // A link changes once, from 0 to at least endIndex, so a racing read ends the list either way.
-            for (int index = lists[termId * 2]; index != 0 && index < endIndex; index = occurrences[index + NEXT]) {
+            int firstIndex = copy == null ? lists[termId * 2] : occurrences[lastIndex + NEXT];
+            for (int index = firstIndex; index != 0 && index < endIndex; index = occurrences[index + NEXT]) {
                 if (count == result.length) {
-                    result = Arrays.copyOf(result, count * 4);
+                    result = Arrays.copyOf(result, 2 * count + MIN_COPIED_LIST_LENGTH);
                 }
+                lastIndex = index;
                 result[count++] =
                         OccurrenceStore.encodeOccurrence(occurrences[index + DOC_ID], occurrences[index + POSITION]);
+            }
+            if (count >= MIN_COPIED_LIST_LENGTH && (copy == null || lastIndex > copy.lastIndex())) {
+                listCopies.put(termId, new ListCopy(Arrays.copyOf(result, count), lastIndex));
             }
             return new LongsRef(result, 0, count);
         }

@@ -197,7 +197,7 @@ final class ConjunctionSearch {
             throws IOException {
         if (selector.needsScores()) {
             Arrays.fill(scores, 0, count, query.getConstantScore());
-            prepareScorers(segments.get(segmentIndex).view());
+            prepareScorers(segments.get(segmentIndex));
             for (int i = 0; i < scoredCount; i++) {
                 Objects.requireNonNull(cursors[i][segmentIndex]).addScores(docIds, count, scorers[i], scores);
             }
@@ -210,13 +210,14 @@ final class ConjunctionSearch {
 
     /** Scores depend only on the statistics of the shard, which has every scored term since it has a match. */
     @SuppressWarnings("ReferenceEquality") // The segments of a shard share one view.
-    private void prepareScorers(ShardView view) throws IOException {
+    private void prepareScorers(Segment segment) throws IOException {
+ShardView view = segment.view();
         if (view == scorersView) {
             return;
         }
         scorersView = view;
         IndexSearcher searcher = view.getSearcher();
-        CollectionStatistics field = null;
+        
         for (int termIndex = 0; termIndex < scoredCount; termIndex++) {
             int docFreq = 0;
             long totalTermFreq = 0;
@@ -228,9 +229,7 @@ final class ConjunctionSearch {
                 }
             }
             Term term = terms.get(termIndex).getTerm();
-            if (field == null || !field.field().equals(term.field())) {
-                field = searcher.collectionStatistics(term.field());
-            }
+            CollectionStatistics field = segment.data().getShard().getStatistics(term.field());
             scorers[termIndex] =
                     searcher.getSimilarity().scorer(1, field, searcher.termStatistics(term, docFreq, totalTermFreq));
         }

@@ -57,12 +57,12 @@ final class HitRenderer implements AutoCloseable {
         Segment segment = segments.get(hit.segmentIndex());
         StoredDocuments known = documents[hit.segmentIndex()];
         StoredDocuments reader =
-                known == null ? new StoredDocuments(segment.leaf().reader()) : known;
+                known == null ? new StoredDocuments(segment.data().getReader()) : known;
         documents[hit.segmentIndex()] = reader;
         try {
             return BlockChecksums.readUnverified(() -> reader.readContent(hit.docId(), seqNo));
         } catch (IOException | RuntimeException _) {
-            return new StoredDocuments(segment.leaf().reader()).readContent(hit.docId(), seqNo);
+            return new StoredDocuments(segment.data().getReader()).readContent(hit.docId(), seqNo);
         }
     }
 

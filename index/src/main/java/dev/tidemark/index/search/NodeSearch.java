@@ -179,7 +179,7 @@ final class NodeSearch {
         List<RankedSegment> ranking = new ArrayList<>(segments.size());
         for (int i = 0; i < segments.size(); i++) {
             Segment segment = segments.get(i);
-            if (segment.leaf().reader().numDocs() > 0) {
+            if (segment.data().getReader().numDocs() > 0) {
                 ranking.add(new RankedSegment(
                         i, readShard(segment.view().getShard(), () -> hits.readBestValue(segment.data()))));
             }
@@ -198,7 +198,7 @@ final class NodeSearch {
             throws IOException {
         Segment segment = segments.get(segmentIndex);
         Weight weight = weights.getWeight(segment);
-        int knownCount = competitive ? -1 : weight.count(segment.leaf());
+        int knownCount = competitive ? -1 : weight.count(segment.getLeaf());
         if (knownCount >= 0) {
             hits.addHitCount(knownCount);
             return;

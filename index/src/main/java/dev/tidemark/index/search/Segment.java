@@ -1,5 +1,6 @@
 package dev.tidemark.index.search;
 
+import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.cache.CachedSegment;
@@ -20,7 +21,7 @@ import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One segment of one of the shards that a search reads. */
-record Segment(ShardView view, LeafReaderContext leaf, CachedSegment data) {
+record Segment(ShardView view, CachedSegment data) {
     /** The most documents that are scanned between two checks of the deadline. */
     private static final int MAX_WINDOW_SIZE = 1 << 18;
 
@@ -32,13 +33,17 @@ record Segment(ShardView view, LeafReaderContext leaf, CachedSegment data) {
         List<Segment> segments = new ArrayList<>(32 * views.size());
         for (ShardView view : views) {
             ShardId shard = view.getShard();
-            Consumer<Throwable> onShardFailure = failure -> onFailure.accept(shard, failure);
-            for (LeafReaderContext leaf : view.getSearcher().getLeafContexts()) {
-                segments.add(
-                        new Segment(view, leaf, cache.openSegment(shard.indexId(), leaf.reader(), onShardFailure)));
+            CachedShard cached = view.getCachedShard(() -> new CachedShard(
+                    cache, shard.indexId(), view.getSearcher(), failure -> onFailure.accept(shard, failure)));
+            for (CachedSegment segment : cached.getSegments()) {
+                segments.add(new Segment(view, segment));
             }
         }
         return segments;
+    }
+
+    LeafReaderContext getLeaf() {
+        return data.getLeaf();
     }
 
     /** Runs {@code read}, and attributes its I/O errors to this segment's shard. */
@@ -58,7 +63,8 @@ record Segment(ShardView view, LeafReaderContext leaf, CachedSegment data) {
     void collectMatches(
             Weight weight, LeafCollector collector, SearchDeadline deadline, IOSupplier<@Nullable Weight> narrowing)
             throws IOException {
-        BulkScorer scorer = weight.bulkScorer(leaf);
+        LeafReaderContext leaf = getLeaf();
+BulkScorer scorer = weight.bulkScorer(leaf);
         int maxDoc = leaf.reader().maxDoc();
         int docId = 0;
         try {

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search;
 
+import dev.tidemark.index.search.cache.CachedShard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -192,7 +193,7 @@ class SegmentCacheTest {
         assertThat(cache.getUsedBytes()).isBetween(maxBytes / 2, maxBytes);
 
         for (ShardView view : List.of(views.getLast(), views.getFirst())) {
-            assertThat(cache.openSegment(1, listLeaves(view).getFirst(), _ -> {})
+            assertThat(new CachedShard(cache, 1, view.getSearcher(), _ -> {}).getSegments().getFirst()
                             .findPostings("title"))
                     .isNotNull();
         }

@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.cache;
 
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.FixedBitSet;
 import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -11,11 +13,15 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
-/** One segment at one tick. It reads a field from its heap copy if there is one, and else from the reader. */
+/** One segment at one tick. It reads a field from its heap copy if there is one, and else from the reader. Thread-safe. */
 public final class CachedSegment {
+    private final CachedShard shard;
+    private final int index;
+    private final LeafReaderContext leaf;
     private final LeafReader reader;
+    private final @Nullable Bits liveDocs;
+    private final boolean sorted;
     private final SegmentCache.@Nullable SegmentEntries entries;
-    private final Consumer<Throwable> onFailure;
 
     /** Removes documents from a batch. Doc ids ascend within and across calls. */
     public interface BatchFilter {
@@ -23,10 +29,22 @@ public final class CachedSegment {
         int retainDocuments(int[] docIds, int count) throws IOException;
     }
 
-    CachedSegment(LeafReader reader, SegmentCache.@Nullable SegmentEntries entries, Consumer<Throwable> onFailure) {
-        this.reader = reader;
+    CachedSegment(CachedShard shard, int index, LeafReaderContext leaf, SegmentCache.@Nullable SegmentEntries entries) {
+        this.shard = shard;
+        this.index = index;
+        this.leaf = leaf;
         this.entries = entries;
-        this.onFailure = onFailure;
+        reader = leaf.reader();
+        liveDocs = reader.getLiveDocs();
+        sorted = reader.getMetaData().sort() != null;
+    }
+
+    public CachedShard getShard() {
+        return shard;
+    }
+
+    public LeafReaderContext getLeaf() {
+        return leaf;
     }
 
     public LeafReader getReader() {
@@ -35,23 +53,25 @@ public final class CachedSegment {
 
     /** Returns whether the doc ids follow the index sort. Those of an in-memory segment do not. */
     public boolean isSorted() {
-        return reader.getMetaData().sort() != null;
+        return sorted;
     }
 
     /** Returns the copy of a numeric field's values, or of a keyword field's ordinals. */
     public @Nullable HeapColumn findColumn(String fieldName) throws IOException {
-        return entries == null ? null : (HeapColumn) entries.findCopy(this, fieldName, true);
+        return (HeapColumn) shard.findCopy(index, fieldName, true);
     }
 
-    /** See {@link MemoryReader#listBlockExtremes}; other segments have none. */
-    public long[] listBlockExtremes(String fieldName, boolean maxima) {
-        return FilterLeafReader.unwrap(reader) instanceof MemoryReader memory
-                ? memory.listBlockExtremes(fieldName, maxima)
-                : new long[0];
+    /** See {@link MemoryReader#listBlockExtremes}; another segment has them only in the heap copy of a dense column. */
+    public long[] listBlockExtremes(String fieldName, boolean maxima) throws IOException {
+        if (FilterLeafReader.unwrap(reader) instanceof MemoryReader memory) {
+            return memory.listBlockExtremes(fieldName, maxima);
+        }
+        HeapColumn column = findColumn(fieldName);
+        return column == null ? new long[0] : column.getBlockExtremes(maxima);
     }
 
     public @Nullable HeapPostings findPostings(String fieldName) throws IOException {
-        return entries == null ? null : (HeapPostings) entries.findCopy(this, fieldName, false);
+        return (HeapPostings) shard.findCopy(index, fieldName, false);
     }
 
     /** Looks {@code term} up without a heap copy. Returns null if the segment lacks it. */
@@ -61,11 +81,20 @@ public final class CachedSegment {
 
     /** Keeps those of the first {@code count} {@code docIds} that are not deleted, and returns how many. */
     public int retainLiveDocuments(int[] docIds, int count) {
-        Bits liveDocs = reader.getLiveDocs();
         if (liveDocs == null) {
             return count;
         }
         int retainedCount = 0;
+        if (liveDocs instanceof FixedBitSet bits) {
+            long[] words = bits.getBits();
+            // Without a branch on the bit, the processor overlaps the cache misses of many documents.
+            for (int i = 0; i < count; i++) {
+                int docId = docIds[i];
+                docIds[retainedCount] = docId;
+                retainedCount += (int) (words[docId >> 6] >>> docId) & 1;
+            }
+            return retainedCount;
+        }
         for (int i = 0; i < count; i++) {
             int docId = docIds[i];
             docIds[retainedCount] = docId;
@@ -98,7 +127,7 @@ public final class CachedSegment {
         };
     }
 
-    void reportFailure(Throwable failure) {
-        onFailure.accept(failure);
+    SegmentCache.@Nullable Entry findEntry(String fieldName, boolean column) throws IOException {
+        return entries == null ? null : entries.getEntry(reader, fieldName, column);
     }
 }

@@ -1,5 +1,8 @@
 package dev.tidemark.index.search.cache;
 
+import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
+import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -19,15 +22,26 @@ public final class HeapColumn implements HeapCopy {
     /** The widest code that one unaligned read of 8 bytes covers at any bit offset. */
     private static final int MAX_PACKED_BITS = 57;
 
-    private final byte[] codes;
+    private static final int SAMPLE_COUNT_BITS = 6;
+
+ private final byte[] codes;
     private final int bitsPerCode;
     private final long codeMask;
     private final long minimum;
     private final long maximum;
     private final boolean dense;
 
-    /** Whether every document has a value, and the values never rise or never fall with the doc id. */
-    private final boolean monotonic;
+    /**
+     * The codes of every {@code 1 << sampleShift}th document and of the last, few enough to stay in the processor's cache.
+     * Empty unless every document has a value, and the values never rise or never fall with the doc id.
+     */
+    private final long[] samples;
+
+    private final int sampleShift;
+
+    // The extremes of each block of MemoryReader.BLOCK_SIZE documents; empty unless the column is dense.
+    private final long[] blockMinima;
+    private final long[] blockMaxima;
 
     private HeapColumn(SingleValues values, int maxDoc, long minimum, long maximum, int bitsPerCode)
             throws IOException {
@@ -49,7 +63,21 @@ public final class HeapColumn implements HeapCopy {
             previous = code;
         }
         dense = valueCount == maxDoc;
-        monotonic = dense && !(rises && falls);
+        sampleShift = Math.max(0, PackedInts.bitsRequired(maxDoc) - SAMPLE_COUNT_BITS);
+        samples = new long[dense && !(rises && falls) ? (maxDoc >> sampleShift) + 2 : 0];
+        Arrays.setAll(samples, i -> readCode((int) Math.min((long) i << sampleShift, maxDoc - 1)));
+        blockMinima = summarizeBlocks(dense ? maxDoc : 0, Long.MAX_VALUE, Math::min);
+        blockMaxima = summarizeBlocks(dense ? maxDoc : 0, Long.MIN_VALUE, Math::max);
+    }
+
+    private long[] summarizeBlocks(int docCount, long identity, LongBinaryOperator selector) {
+        long[] extremes = new long[Math.ceilDiv(docCount, MemoryReader.BLOCK_SIZE)];
+        Arrays.fill(extremes, identity);
+        for (int docId = 0; docId < docCount; docId++) {
+            int block = docId / MemoryReader.BLOCK_SIZE;
+            extremes[block] = selector.applyAsLong(extremes[block], readValue(docId, 0));
+        }
+        return extremes;
     }
 
     /** Returns null if there are no values, or if the codes would not fit in a long or in an array. */
@@ -77,7 +105,12 @@ public final class HeapColumn implements HeapCopy {
 
     @Override
     public long getHeapBytes() {
-        return codes.length;
+        return codes.length + (2L * blockMinima.length + samples.length) * Long.BYTES;
+    }
+
+    /** The caller must not modify the result. */
+    long[] getBlockExtremes(boolean maxima) {
+        return maxima ? blockMaxima : blockMinima;
     }
 
     public long readValue(int docId, long missingValue) {
@@ -95,15 +128,8 @@ public final class HeapColumn implements HeapCopy {
         }
         long lowestCode = Math.max(lowest, minimum) - minimum + 1;
         long highestCode = Math.min(highest, maximum) - minimum + 1;
-        if (monotonic) {
-            long first = readCode(docIds[0]);
-            long last = readCode(docIds[count - 1]);
-            if (Math.min(first, last) >= lowestCode && Math.max(first, last) <= highestCode) {
-                return count;
-            }
-            if (Math.max(first, last) < lowestCode || Math.min(first, last) > highestCode) {
-                return 0;
-            }
+        if (samples.length > 0) {
+            return retainMonotonicRange(docIds, count, lowestCode, highestCode);
         }
         int retainedCount = 0;
         // Without a branch on the value, the processor overlaps the cache misses of many documents.
@@ -112,6 +138,23 @@ public final class HeapColumn implements HeapCopy {
             long code = readCode(docId);
             docIds[retainedCount] = docId;
             retainedCount += (int) (~((code - lowestCode) | (highestCode - code)) >>> 63);
+        }
+        return retainedCount;
+    }
+
+    /** Reads only the documents whose two surrounding samples do not decide the result. */
+    private int retainMonotonicRange(int[] docIds, int count, long lowestCode, long highestCode) {
+        int retainedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int interval = docIds[i] >> sampleShift;
+            long minCode = Math.min(samples[interval], samples[interval + 1]);
+            long maxCode = Math.max(samples[interval], samples[interval + 1]);
+            if (maxCode >= lowestCode && minCode <= highestCode && (minCode < lowestCode || maxCode > highestCode)) {
+                minCode = readCode(docIds[i]);
+            }
+            if (minCode >= lowestCode && minCode <= highestCode) {
+                docIds[retainedCount++] = docIds[i];
+            }
         }
         return retainedCount;
     }

@@ -72,11 +72,6 @@ public final class SegmentCache {
         lastSweepNanos = nanoClock.getAsLong();
     }
 
-    /** Returns the accessor of {@code reader}, which must stay open. A failed build is reported to {@code onFailure}. */
-    public CachedSegment openSegment(long indexId, LeafReader reader, Consumer<Throwable> onFailure) {
-        return new CachedSegment(reader, findEntries(indexId, reader), onFailure);
-    }
-
     /**
      * Builds, on the calling thread, the copies of the fields that recent searches of {@code indexId} have read often.
      * It uses only free memory, and a search that needs that memory takes it back. {@code readers} must stay open. See
@@ -116,7 +111,7 @@ public final class SegmentCache {
                         : info.getIndexOptions() != IndexOptions.NONE);
     }
 
-    private @Nullable SegmentEntries findEntries(long indexId, LeafReader reader) {
+    @Nullable SegmentEntries findEntries(long indexId, LeafReader reader) {
         IndexReader.CacheHelper core = reader.getCoreCacheHelper();
         if (core == null || maxBytes == 0) {
             return null;
@@ -194,12 +189,7 @@ public final class SegmentCache {
             this.indexId = indexId;
         }
 
-        @Nullable
-        HeapCopy findCopy(CachedSegment segment, String fieldName, boolean column) throws IOException {
-            return getEntry(segment.getReader(), fieldName, column).findCopy(segment);
-        }
-
-        private Entry getEntry(LeafReader reader, String fieldName, boolean column) throws IOException {
+        Entry getEntry(LeafReader reader, String fieldName, boolean column) throws IOException {
             Map<String, Entry> entries = column ? columns : postings;
             Entry entry = entries.get(fieldName);
             if (entry == null) {
@@ -219,7 +209,8 @@ public final class SegmentCache {
         }
     }
 
-    private final class Entry {
+    /** The heap copy of one field of one segment, if it is built. */
+    final class Entry {
         private final String fieldName;
         private final boolean column;
         private final long estimatedBytes;
@@ -292,7 +283,7 @@ public final class SegmentCache {
                 try (Closeable _ = reader::decRef) {
                     buildCopy(reader);
                 } catch (IOException | RuntimeException | InternalError e) {
-                    segment.reportFailure(e);
+                    segment.getShard().reportFailure(e);
                 }
             });
         }

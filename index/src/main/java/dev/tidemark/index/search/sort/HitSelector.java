@@ -68,7 +68,7 @@ public final class HitSelector {
     }
 
     /** Returns a test of whether a {@linkplain CachedSegment#listBlockExtremes block} can still have one of the best hits. */
-    public IntPredicate createBlockFilter(CachedSegment segment) {
+    public IntPredicate createBlockFilter(CachedSegment segment) throws IOException {
         long[] bestValues = switch (keyColumn) {
             case SortColumn.Numeric column ->
                 segment.listBlockExtremes(column.field().getName(), column.descending());
