@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 
 /** The HTTP API of one node. It keeps no state on disk. */
 public final class GatewayRole implements AutoCloseable {
@@ -69,7 +70,7 @@ public final class GatewayRole implements AutoCloseable {
 
     public static GatewayRole start(RoleContext context, Path directory) {
         HomeClient home = new RoutingHomeClient(context);
-        return new GatewayRole(context, home, RegionReadExecutor.start(context, home));
+        return new GatewayRole(context, home, RegionReadExecutor.start(context, home, ForkJoinPool.commonPool()));
     }
 
     int getPort() {

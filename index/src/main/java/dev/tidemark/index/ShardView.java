@@ -1,9 +1,9 @@
 package dev.tidemark.index;
 
-import dev.tidemark.index.search.cache.CachedShard;
-import java.util.function.Supplier;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.index.search.cache.CachedShard;
+import java.util.function.Supplier;
 import org.apache.lucene.search.IndexSearcher;
 
 /** One reference to a replica's reader at one tick. Closing it releases the reference. */

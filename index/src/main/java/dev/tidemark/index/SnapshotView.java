@@ -1,10 +1,10 @@
 package dev.tidemark.index;
 
-import dev.tidemark.index.search.cache.CachedShard;
-import java.util.function.Supplier;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.lucene.LuceneSnapshot;
+import dev.tidemark.index.search.cache.CachedShard;
+import java.util.function.Supplier;
 import org.apache.lucene.search.IndexSearcher;
 
 /** A view that owns one reference to {@code snapshot}. */

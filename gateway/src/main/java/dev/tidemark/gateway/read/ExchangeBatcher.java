@@ -4,6 +4,7 @@ import dev.tidemark.channel.readpoint.ObservedPoint;
 import dev.tidemark.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,11 @@ final class ExchangeBatcher {
     /** For how many intervals such a size counts as full. */
     private static final int LEARNED_SIZE_INTERVALS = 50;
 
+    /** Starting this many reads costs much more than waking a thread for them. */
+    private static final int MIN_DISPATCHED_BATCH_SIZE = 16;
+
     private final EventLoop loop;
+    private final Executor dispatcher;
     private final long intervalNanos;
     private final Supplier<CompletableFuture<ObservedPoint>> exchange;
 
@@ -34,8 +39,14 @@ final class ExchangeBatcher {
     private int equalBatchCount;
     private long learnedUntilNanos;
 
-    ExchangeBatcher(EventLoop loop, Duration interval, Supplier<CompletableFuture<ObservedPoint>> exchange) {
+    /** {@code dispatcher} runs the reads of large batches, off the one thread that receives all exchanges. */
+    ExchangeBatcher(
+            EventLoop loop,
+            Executor dispatcher,
+            Duration interval,
+            Supplier<CompletableFuture<ObservedPoint>> exchange) {
         this.loop = loop;
+        this.dispatcher = dispatcher;
         this.intervalNanos = interval.toNanos();
         this.exchange = exchange;
         learnedUntilNanos = loop.getNanoTime();
@@ -45,6 +56,7 @@ final class ExchangeBatcher {
     /** Returns the result of an exchange that begins after this call. */
     CompletableFuture<ObservedPoint> requestPoint() {
         CompletableFuture<ObservedPoint> result;
+        int size;
         synchronized (this) {
             long nowNanos = loop.getNanoTime();
             result = batch == null ? new CompletableFuture<>() : batch;
@@ -58,13 +70,14 @@ final class ExchangeBatcher {
                 }
                 return result;
             }
-            closeBatch(nowNanos);
+            size = closeBatch(nowNanos);
         }
-        startExchange(result);
+        startExchange(result, size);
         return result;
     }
 
     private void expireBatch(long number, CompletableFuture<ObservedPoint> expired) {
+        int size;
         synchronized (this) {
             if (number != batchNumber) {
                 return;
@@ -77,29 +90,35 @@ final class ExchangeBatcher {
                     learnedUntilNanos = nowNanos + LEARNED_SIZE_INTERVALS * intervalNanos;
                 }
             }
-            closeBatch(nowNanos);
+            size = closeBatch(nowNanos);
         }
-        startExchange(expired);
+        startExchange(expired, size);
     }
 
     private boolean isSizeLearned(long nowNanos) {
         return nowNanos - learnedUntilNanos < 0;
     }
 
-    private void closeBatch(long nowNanos) {
+    /** Returns its size. */
+    private int closeBatch(long nowNanos) {
+        int size = batchSize;
         batch = null;
         batchNumber++;
         batchSize = 0;
         lastStartNanos = nowNanos;
+        return size;
     }
 
-    private void startExchange(CompletableFuture<ObservedPoint> result) {
-        exchange.get().whenComplete((point, failure) -> {
-            if (failure == null) {
-                result.complete(point);
-            } else {
-                result.completeExceptionally(failure);
-            }
-        });
+    private void startExchange(CompletableFuture<ObservedPoint> result, int size) {
+        exchange.get()
+                .whenCompleteAsync(
+                        (point, failure) -> {
+                            if (failure == null) {
+                                result.complete(point);
+                            } else {
+                                result.completeExceptionally(failure);
+                            }
+                        },
+                        size >= MIN_DISPATCHED_BATCH_SIZE ? dispatcher : Runnable::run);
     }
 }

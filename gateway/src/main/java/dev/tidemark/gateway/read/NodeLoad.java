@@ -24,6 +24,26 @@ final class NodeLoad {
     /** A node is probed if its slowdown is this many times that of the chosen node. */
     private static final double PROBED_SLOWDOWN_RATIO = 2;
 
+    /** For how long after its last rejection a node's calls are limited. */
+    private static final long LIMIT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final double LIMIT_DECREASE_RATIO = 0.875;
+    private static final double LIMIT_INCREASE_PER_RESPONSE = 1.0 / 128;
+
+    /** A node that is full of other gateways' calls still gets this many, so that each gateway obtains a share. */
+    private static final int MIN_CALL_LIMIT = 16;
+
+    /** How a call has ended. */
+    enum Outcome {
+        ANSWERED,
+        /** The node's queue was full. */
+        REJECTED,
+        /** The connection was lost, or the node was silent. */
+        LOST
+    }
+
+    private double callLimit;
+    private long limitEndNanos;
     private int callCount;
     private double latencyNanos;
     private long lastSampleNanos;
@@ -34,6 +54,7 @@ final class NodeLoad {
 
     NodeLoad(long nowNanos) {
         lastSampleNanos = nowNanos;
+        limitEndNanos = nowNanos;
         lastAvailableNanos = nowNanos - MIN_RESTART_NANOS;
     }
 
@@ -59,10 +80,22 @@ final class NodeLoad {
                 && computeSlowdown(nowNanos) >= PROBED_SLOWDOWN_RATIO * chosenSlowdown;
     }
 
-    /** A refusal or a lost connection counts as the slowest answer, or else such a node would attract calls. */
-    synchronized void finishCall(long startNanos, long nowNanos, boolean refused) {
+    /** Returns whether the node would probably reject a further call. */
+    synchronized boolean isSaturated(long nowNanos) {
+        return nowNanos - limitEndNanos < 0 && callCount >= callLimit;
+    }
+
+    /** A rejection or a lost connection counts as the slowest answer, or else such a node would attract calls. */
+    synchronized void finishCall(long startNanos, long nowNanos, Outcome outcome) {
         callCount--;
-        long sampleNanos = refused ? MAX_SAMPLE_NANOS : Math.min(nowNanos - startNanos, MAX_SAMPLE_NANOS);
+        if (outcome == Outcome.REJECTED) {
+            callLimit = Math.max(MIN_CALL_LIMIT, LIMIT_DECREASE_RATIO * callCount);
+            limitEndNanos = nowNanos + LIMIT_NANOS;
+        } else {
+            callLimit += LIMIT_INCREASE_PER_RESPONSE;
+        }
+        long sampleNanos =
+                outcome == Outcome.ANSWERED ? Math.min(nowNanos - startNanos, MAX_SAMPLE_NANOS) : MAX_SAMPLE_NANOS;
         latencyNanos = (1 - SAMPLE_WEIGHT) * estimateLatency(nowNanos) + SAMPLE_WEIGHT * sampleNanos;
         lastSampleNanos = nowNanos;
         lastProgressNanos = nowNanos;

@@ -16,6 +16,7 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
@@ -35,12 +36,13 @@ public final class RegionReadExecutor implements RegionReader {
     private final SlowCallMonitor monitor;
     private final RegionStatusPoller statusPoller;
 
-    private RegionReadExecutor(RoleContext context, HomeClient home) {
+    private RegionReadExecutor(RoleContext context, HomeClient home, Executor dispatcher) {
         this.context = context;
         staleAfterMs = context.settings().get(CoreSettings.STALE_AFTER).toMillis();
         ExchangeClient exchangeClient = new ExchangeClient(context);
         exchanges = new ExchangeBatcher(
                 context.loop(),
+                dispatcher,
                 context.settings().get(GatewaySettings.READ_BATCH_INTERVAL),
                 () -> exchangeClient.exchange(Tick.ZERO));
         catalogs = new CatalogCache(context);
@@ -53,8 +55,9 @@ public final class RegionReadExecutor implements RegionReader {
         });
     }
 
-    public static RegionReadExecutor start(RoleContext context, HomeClient home) {
-        RegionReadExecutor executor = new RegionReadExecutor(context, home);
+    /** {@code dispatcher} starts the reads that share an exchange, if they are many. */
+    public static RegionReadExecutor start(RoleContext context, HomeClient home, Executor dispatcher) {
+        RegionReadExecutor executor = new RegionReadExecutor(context, home, dispatcher);
         executor.monitor.start();
         return executor;
     }

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ReplicaRouter {
     private static final double UNRESPONSIVE_COST = 0x1p42;
     private static final double BEHIND_COST = 0x1p41;
+    private static final double SATURATED_COST = 0x1p40;
 
     /** A further call costs CPU, so it is made only to avoid a node that is about four times as slow. */
     private static final double ADDITIONAL_NODE_FACTOR = 16;
@@ -74,10 +75,11 @@ final class ReplicaRouter {
             double bestCost = Double.MAX_VALUE;
             for (int i = 0; i < nodes.size(); i++) {
                 String node = nodes.get(Math.floorMod(offset + i, nodes.size()));
-                double cost = getLoad(node).computeCost(nowNanos)
-                                * (assignment.containsKey(node) ? 1 : ADDITIONAL_NODE_FACTOR)
+                NodeLoad load = getLoad(node);
+                double cost = load.computeCost(nowNanos) * (assignment.containsKey(node) ? 1 : ADDITIONAL_NODE_FACTOR)
                         + (context.endpoint().isResponsive(node) ? 0 : UNRESPONSIVE_COST)
-                        + (current.contains(node) ? 0 : BEHIND_COST);
+                        + (current.contains(node) ? 0 : BEHIND_COST)
+                        + (load.isSaturated(nowNanos) ? SATURATED_COST : 0);
                 if (cost < bestCost && !excludedNodes.contains(node)) {
                     bestNode = node;
                     bestCost = cost;

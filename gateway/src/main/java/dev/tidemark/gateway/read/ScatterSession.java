@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.gateway.read.NodeLoad.Outcome;
 import dev.tidemark.index.ShardViews;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
@@ -74,6 +75,14 @@ record ScatterSession(
         if (assignment.isEmpty()) {
             return CompletableFuture.failedFuture(new ReplicaUnavailableException("no replica of shards " + shards));
         }
+        // A read that one node rejects has wasted the work of the others, so it is rejected before any call.
+        long nowNanos = context.loop().getNanoTime();
+        for (String node : excludedNodes.isEmpty() ? assignment.keySet() : Set.<String>of()) {
+            if (router.getLoad(node).isSaturated(nowNanos)) {
+                return CompletableFuture.failedFuture(ApiException.rejected("the search queue of node [" + node
+                        + "] is near [search.queue_size], and no other replica has room"));
+            }
+        }
         CompletableFuture<List<NodeResponse<R>>> gathered = CompletableFuture.completedFuture(List.of());
         for (Map.Entry<String, List<ShardId>> entry : assignment.entrySet()) {
             GroupCall<R> call = new GroupCall<>(this, entry.getKey(), entry.getValue(), excludedNodes, requestFactory);
@@ -98,13 +107,15 @@ record ScatterSession(
                 .call(new Address(node, Role.INDEX), Lane.REQUEST, request, CALL_TIMEOUT)
                 .copy();
         monitor.watchCall(node, response, hedge);
-        return response.whenComplete((_, failure) ->
-                load.finishCall(startNanos, context.loop().getNanoTime(), failure != null && isRefusal(failure)));
+        return response.whenComplete(
+                (_, failure) -> load.finishCall(startNanos, context.loop().getNanoTime(), classifyOutcome(failure)));
     }
 
-    private static boolean isRefusal(Throwable failure) {
-        return !(Futures.unwrapFailure(failure) instanceof ApiException error)
-                || error.getStatus() == OVERLOADED_STATUS;
+    private static Outcome classifyOutcome(@Nullable Throwable failure) {
+        if (failure != null && Futures.unwrapFailure(failure) instanceof ApiException error) {
+            return error.getStatus() == OVERLOADED_STATUS ? Outcome.REJECTED : Outcome.ANSWERED;
+        }
+        return failure == null ? Outcome.ANSWERED : Outcome.LOST;
     }
 
     /** Returns the {@link ApiException} that every replica would give, or else a failure of this node only. */
@@ -179,7 +190,7 @@ record ScatterSession(
                     result.complete(responses);
                 }
                 alternativeFinished.complete(null);
-                if (replicated && !result.isDone()) {
+                if (replicated && !result.isDone() && classifyOutcome(failure) != Outcome.REJECTED) {
                     retryAtNewerPoint();
                 }
             });

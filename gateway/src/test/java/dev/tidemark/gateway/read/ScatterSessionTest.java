@@ -23,11 +23,14 @@ import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -125,6 +128,46 @@ class ScatterSessionTest {
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(calledNodes).hasSizeLessThan(1_050);
         assertThat(Collections.frequency(calledNodes, "b")).isGreaterThan(calledNodes.size() / 3);
+    }
+
+    @Test
+    void rejectsReadsWithoutCallsWhileAllReplicasAreFull() {
+        Simulation simulation = new Simulation(1);
+        SimulatedNetwork network = new SimulatedNetwork(simulation, TOPOLOGY);
+        AtomicInteger nodeRejectionCount = new AtomicInteger();
+        for (String node : INDEX_NODES) {
+            RoleContext index = network.startRole(node, Role.INDEX, Settings.DEFAULTS);
+            Queue<CompletableFuture<Acknowledgement>> queue = new ArrayDeque<>();
+            index.endpoint().onRequest(ShardRequest.class, index.loop(), (_, _) -> {
+                CompletableFuture<Acknowledgement> response = new CompletableFuture<>();
+                if (queue.size() < 200) {
+                    queue.add(response);
+                } else {
+                    nodeRejectionCount.incrementAndGet();
+                    response.completeExceptionally(ApiException.rejected("full"));
+                }
+                return response;
+            });
+            index.loop()
+                    .schedulePeriodically(
+                            Duration.ofMillis(2),
+                            () -> Optional.ofNullable(queue.poll())
+                                    .ifPresent(response -> response.complete(new Acknowledgement())));
+        }
+        RoleContext context = network.startRole("gateway", Role.GATEWAY, Settings.DEFAULTS);
+        ScatterSession session = new ScatterSession(
+                context, new ReplicaRouter(context), new SlowCallMonitor(context), 5, CATALOG, () -> {});
+        AtomicInteger successCount = new AtomicInteger();
+        // The two nodes answer 1,000 calls a second, which is a quarter of this rate.
+        context.loop()
+                .schedulePeriodically(
+                        Duration.ofNanos(250_000),
+                        () -> session.scatter(INDEX.listShards(GENERATION), _ -> new ShardRequest())
+                                .thenRun(successCount::incrementAndGet));
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(successCount).hasValueGreaterThan(9_900);
+        assertThat(nodeRejectionCount).hasValueBetween(1, 300);
     }
 
     private static void startIndexNode(SimulatedNetwork network, String node, IntSupplier delayMillis) {

@@ -1,15 +1,15 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.index.search.cache.CachedShard;
-import java.util.function.Supplier;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
+import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.store.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -37,7 +37,7 @@ public final class LuceneSnapshot implements Snapshot {
     private final MultiReader reader;
     private final IndexSearcher searcher;
     private final @Nullable LuceneWriter writer;
- private volatile @Nullable CachedShard cachedShard;
+    private volatile @Nullable CachedShard cachedShard;
 
     /**
      * Takes over one reference to {@code base}, which belongs to {@code writer}, or to a commit if that is null.

@@ -1,8 +1,8 @@
 package dev.tidemark.index.memory;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.LongsRef;
@@ -95,7 +95,13 @@ final class InvertedIndex implements OccurrenceStore {
 
     @SuppressWarnings("ArrayRecordComponent")
     private record ListView(
-            TermTable.View terms, int[] lists, int[] occurrences, int endIndex, int docCount, long postingCount, Map<Integer, ListCopy> listCopies)
+            TermTable.View terms,
+            int[] lists,
+            int[] occurrences,
+            int endIndex,
+            int docCount,
+            long postingCount,
+            Map<Integer, ListCopy> listCopies)
             implements View {
         @Override
         public int getOccurrenceCount() {

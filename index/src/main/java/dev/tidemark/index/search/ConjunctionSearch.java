@@ -211,13 +211,13 @@ final class ConjunctionSearch {
     /** Scores depend only on the statistics of the shard, which has every scored term since it has a match. */
     @SuppressWarnings("ReferenceEquality") // The segments of a shard share one view.
     private void prepareScorers(Segment segment) throws IOException {
-ShardView view = segment.view();
+        ShardView view = segment.view();
         if (view == scorersView) {
             return;
         }
         scorersView = view;
         IndexSearcher searcher = view.getSearcher();
-        
+
         for (int termIndex = 0; termIndex < scoredCount; termIndex++) {
             int docFreq = 0;
             long totalTermFreq = 0;

@@ -33,6 +33,9 @@ final class NodeSearch {
     /** Standard deviations of margin around this node's expected share of the merged hits. */
     private static final double SHARE_MARGIN = 3.5;
 
+    /** The same for the hits that are fetched and sent. They cost more, so about 1% of the searches are repeated instead. */
+    private static final double FETCH_MARGIN = 2.25;
+
     /** A competitive filter costs a new weight and a points traversal, so it is built only after this many hits. */
     private static final int HITS_PER_NARROWING = 4096;
 
@@ -219,7 +222,7 @@ final class NodeSearch {
 
     private List<byte[]> renderHits(List<Candidate> candidates, HitOrder order) {
         long firstRendered = estimateShare(search.from(), -SHARE_MARGIN);
-        long renderedEnd = estimateShare((long) search.from() + search.size(), SHARE_MARGIN);
+        long renderedEnd = estimateShare((long) search.from() + search.size(), FETCH_MARGIN);
         List<byte[]> hits = new ArrayList<>(candidates.size());
         try (HitRenderer renderer = new HitRenderer(request.indexName(), search.hitFields(), order, segments)) {
             for (Candidate candidate : candidates) {

@@ -1,6 +1,7 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.runtime.ThreadPriority;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,10 @@ final class SearchWorkers {
     private static final long MAX_WAIT_NANOS = CHECK_INTERVAL.toNanos() / 2;
     private static final int QUEUED_TASKS_PER_WORKER = 8;
 
+    // A node is overloaded if the oldest of at least this many queued tasks for each worker has waited this long.
+    private static final int OVERLOAD_TASKS_PER_WORKER = 32;
+    private static final long OVERLOAD_WAIT_NANOS = Duration.ofMillis(100).toNanos();
+
     private final EventLoop loop;
     private final int maxWorkerCount;
     private final long maxTaskCount;
@@ -34,6 +39,10 @@ final class SearchWorkers {
     private final ExecutorService pool = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("search-", 0).daemon().factory());
 
+    /** Runs the workers during an overload, so that the searches then take only the CPU that replication leaves. */
+    private final ExecutorService lowPriorityPool = Executors.newCachedThreadPool(ThreadPriority.createBulkFactory(
+            Thread.ofPlatform().name("search-overload-", 0).daemon().factory()));
+
     // All guarded by this.
     private final Queue<Task<?>> queue = new ArrayDeque<>();
     private List<Task<?>> executedTasks = new ArrayList<>();
@@ -41,6 +50,7 @@ final class SearchWorkers {
     private int workerCount;
     private int runningCount;
     private boolean checkScheduled;
+    private boolean overloaded;
     private boolean closed;
 
     private static final class Task<R> {
@@ -105,13 +115,16 @@ final class SearchWorkers {
             closed = true;
         }
         pool.shutdown();
-        return pool.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        lowPriorityPool.shutdown();
+        return pool.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                && lowPriorityPool.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private void startWorkers(int count) {
         for (int i = 0; i < count && workerCount < maxWorkerCount; i++) {
             workerCount++;
-            pool.execute(this::runWorker);
+            boolean lowPriority = overloaded;
+            (lowPriority ? lowPriorityPool : pool).execute(() -> runWorker(lowPriority));
         }
     }
 
@@ -130,6 +143,10 @@ final class SearchWorkers {
         }
         long nowNanos = loop.getNanoTime();
         Task<?> oldest = queue.peek();
+        // An overload lasts until half of the wait is gone, so that the workers are rarely replaced.
+        overloaded = oldest != null
+                && queue.size() >= OVERLOAD_TASKS_PER_WORKER * maxWorkerCount
+                && nowNanos - oldest.submittedNanos >= OVERLOAD_WAIT_NANOS / (overloaded ? 2 : 1);
         if (oldest != null && nowNanos - oldest.submittedNanos >= MAX_WAIT_NANOS) {
             startWorkers(queue.size());
         }
@@ -142,15 +159,23 @@ final class SearchWorkers {
         }
     }
 
-    private void runWorker() {
-        for (Task<?> task = takeTask(); task != null; task = takeTask()) {
+    private void runWorker(boolean lowPriority) {
+        for (Task<?> task = takeTask(lowPriority); task != null; task = takeTask(lowPriority)) {
             task.executeRead();
             completeTasks(recordExecution(task));
         }
     }
 
-    private synchronized @Nullable Task<?> takeTask() {
-        Task<?> task = queue.poll();
+    /**
+     * Returns null if the queue is empty, or if the worker has the wrong priority. A thread cannot raise its priority,
+     * and the threads that it starts inherit it, so {@link #checkDelays} replaces such a worker.
+     */
+    private synchronized @Nullable Task<?> takeTask(boolean lowPriority) {
+        boolean replaced = !closed && !queue.isEmpty() && lowPriority != overloaded;
+        if (replaced) {
+            scheduleCheck();
+        }
+        Task<?> task = replaced ? null : queue.poll();
         runningCount += task == null ? 0 : 1;
         workerCount -= task == null ? 1 : 0;
         return task;

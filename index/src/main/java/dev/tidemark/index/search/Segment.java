@@ -1,15 +1,14 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.SegmentCache;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BulkScorer;
 import org.apache.lucene.search.CollectionTerminatedException;
@@ -64,7 +63,7 @@ record Segment(ShardView view, CachedSegment data) {
             Weight weight, LeafCollector collector, SearchDeadline deadline, IOSupplier<@Nullable Weight> narrowing)
             throws IOException {
         LeafReaderContext leaf = getLeaf();
-BulkScorer scorer = weight.bulkScorer(leaf);
+        BulkScorer scorer = weight.bulkScorer(leaf);
         int maxDoc = leaf.reader().maxDoc();
         int docId = 0;
         try {

@@ -1,13 +1,17 @@
 package dev.tidemark.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +51,20 @@ class SearchWorkersTest {
         assertThat(whileAllWorkersBlock).succeedsWithin(TIMEOUT);
         others.release(2);
         assertThat(queued).succeedsWithin(TIMEOUT);
+    }
+
+    @Test
+    void usesLowPriorityThreadsOnlyDuringAnOverload() {
+        Supplier<String> read = () -> {
+            LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+            return Thread.currentThread().getName();
+        };
+        List<CompletableFuture<String>> results =
+                Stream.generate(() -> workers.submitRead(read)).limit(600).toList();
+
+        assertThat(results.getLast()).succeedsWithin(TIMEOUT);
+        assertThat(results).anyMatch(result -> result.join().startsWith("search-overload-"));
+        await().until(() -> !workers.submitRead(read).join().startsWith("search-overload-"));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.index.search.cache.CachedShard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.memory.MemorySegment;
+import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.SegmentCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -193,7 +193,9 @@ class SegmentCacheTest {
         assertThat(cache.getUsedBytes()).isBetween(maxBytes / 2, maxBytes);
 
         for (ShardView view : List.of(views.getLast(), views.getFirst())) {
-            assertThat(new CachedShard(cache, 1, view.getSearcher(), _ -> {}).getSegments().getFirst()
+            assertThat(new CachedShard(cache, 1, view.getSearcher(), _ -> {})
+                            .getSegments()
+                            .getFirst()
                             .findPostings("title"))
                     .isNotNull();
         }

@@ -34,7 +34,7 @@ final class GatewayNode {
         this.region = context.node().region();
         this.checkers = checkers;
         home = new RoutingHomeClient(context);
-        reader = RegionReadExecutor.start(context, home);
+        reader = RegionReadExecutor.start(context, home, context.loop());
     }
 
     int getPendingReadCount() {

@@ -16,6 +16,9 @@ import java.util.function.Supplier;
 public final class OpenLoop {
     private static final double INITIAL_RAMP_RATIO = 0.1;
 
+    /** Waking up costs about as much as a request. A request that this delays has its scheduled time all the same. */
+    private static final long MIN_WAKE_INTERVAL_NANOS = 400_000;
+
     private final long startNanos;
     /** From the time since the start to the gap before the next request. */
     private final LongUnaryOperator gapFunction;
@@ -49,6 +52,7 @@ public final class OpenLoop {
     /** Is {@link #run} with a {@code preparer} that takes the time since the start, and may skip the request. */
     public <T> void runFiltered(Duration duration, LongFunction<Optional<T>> preparer, ObjLongConsumer<T> sender) {
         Thread thread = Thread.currentThread();
+        long wakeNanos = startNanos;
         for (long elapsedNanos = gapFunction.applyAsLong(0);
                 elapsedNanos < duration.toNanos();
                 elapsedNanos += gapFunction.applyAsLong(elapsedNanos)) {
@@ -57,8 +61,11 @@ public final class OpenLoop {
                 continue;
             }
             long scheduledNanos = startNanos + elapsedNanos;
-            while (System.nanoTime() - scheduledNanos < 0 && !thread.isInterrupted()) {
-                LockSupport.parkNanos(scheduledNanos - System.nanoTime());
+            if (System.nanoTime() - scheduledNanos < 0) {
+                wakeNanos += Math.max(MIN_WAKE_INTERVAL_NANOS, scheduledNanos - wakeNanos);
+                while (System.nanoTime() - wakeNanos < 0 && !thread.isInterrupted()) {
+                    LockSupport.parkNanos(wakeNanos - System.nanoTime());
+                }
             }
             if (thread.isInterrupted()) {
                 return;

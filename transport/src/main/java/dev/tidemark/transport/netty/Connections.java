@@ -18,11 +18,16 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -56,6 +61,9 @@ final class Connections {
     private final Duration wanHeartbeatTimeout;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private volatile long primedNanos = System.nanoTime();
+
+    /** Guarded by this. */
+    private final Map<Lane, Integer> lastThreadByLane = new EnumMap<>(Lane.class);
 
     Connections(
             Identity identity,
@@ -137,9 +145,22 @@ final class Connections {
                 lane -> new Dialer(
                         new Handshake(identity.clusterId(), identity.node().name(), node.name(), lane),
                         tls,
-                        (lane == Lane.CONTROL ? threads.control() : threads.data()).next(),
+                        selectThread(lane),
                         () -> resolveAddress(node.name()),
                         () -> createConnection(node.name(), lane)));
+    }
+
+    /** Each lane rotates by itself. One rotation for all would put a lane on one thread if the counts share a factor. */
+    private synchronized EventLoop selectThread(Lane lane) {
+        if (lane == Lane.CONTROL) {
+            return threads.control().next();
+        }
+        List<EventExecutor> loops = new ArrayList<>();
+        threads.data().forEach(loops::add);
+        Integer previous = lastThreadByLane.get(lane);
+        int index = (previous == null ? lastThreadByLane.size() : previous + 1) % loops.size();
+        lastThreadByLane.put(lane, index);
+        return (EventLoop) loops.get(index);
     }
 
     private boolean isRemote(NodeSpec node) {
@@ -189,11 +210,13 @@ final class Connections {
         } else {
             // The peer sends nothing before the answer, so no frame is in the pipeline while it changes threads.
             channel.deregister()
-                    .addListener(_ -> threads.data().register(channel).addListener(registered -> {
-                        if (registered.isSuccess() && channel.isActive()) {
-                            acceptConnection(channel, handshake);
-                        }
-                    }));
+                    .addListener(_ -> selectThread(handshake.lane())
+                            .register(channel)
+                            .addListener(registered -> {
+                                if (registered.isSuccess() && channel.isActive()) {
+                                    acceptConnection(channel, handshake);
+                                }
+                            }));
         }
     }
 

@@ -1,12 +1,12 @@
 package dev.tidemark.index.search.cache;
 
-import java.util.Arrays;
-import java.util.function.LongBinaryOperator;
 import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.packed.PackedInts;
@@ -24,7 +24,7 @@ public final class HeapColumn implements HeapCopy {
 
     private static final int SAMPLE_COUNT_BITS = 6;
 
- private final byte[] codes;
+    private final byte[] codes;
     private final int bitsPerCode;
     private final long codeMask;
     private final long minimum;

@@ -111,7 +111,8 @@ public final class SegmentCache {
                         : info.getIndexOptions() != IndexOptions.NONE);
     }
 
-    @Nullable SegmentEntries findEntries(long indexId, LeafReader reader) {
+    @Nullable
+    SegmentEntries findEntries(long indexId, LeafReader reader) {
         IndexReader.CacheHelper core = reader.getCoreCacheHelper();
         if (core == null || maxBytes == 0) {
             return null;
