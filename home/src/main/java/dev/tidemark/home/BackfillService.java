@@ -4,11 +4,13 @@ import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.ThreadPriority;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.RangeScan;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -22,12 +24,19 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class BackfillService implements AutoCloseable {
     private static final int MAX_QUEUED_REQUEST_COUNT = 256;
 
+    /** The store is written after the stream is sent. A refusal would cost the region a retry and a round trip. */
+    private static final Duration MARK_POLL_INTERVAL = Duration.ofMillis(20);
+
+    private static final int MAX_MARK_POLL_COUNT = 25;
+
+    private final EventLoop loop;
     private final DocumentStore store;
     private final ExecutorService executor;
     private final Counter sentDocuments;
 
     BackfillService(RoleContext context, DocumentStore store) {
         this.store = store;
+        loop = context.loop();
         int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
         ThreadFactory threads =
                 Thread.ofPlatform().name("home-backfill-", 0).daemon().factory();
@@ -42,10 +51,19 @@ final class BackfillService implements AutoCloseable {
                 // One thread keeps its normal priority, which guarantees a share on a saturated node (I7).
                 worker -> (hasNormalThread.getAndSet(true) ? bulkThreads : threads).newThread(worker));
         sentDocuments = context.metrics().counter("tidemark.home.backfill.documents");
-        context.endpoint().onRequest(BackfillRequest.class, Runnable::run, (_, request) -> submitRequest(request));
+        context.endpoint()
+                .onRequest(
+                        BackfillRequest.class,
+                        Runnable::run,
+                        (_, request) -> submitRequest(request, MAX_MARK_POLL_COUNT));
     }
 
-    private CompletableFuture<BackfillChunk> submitRequest(BackfillRequest request) {
+    private CompletableFuture<BackfillChunk> submitRequest(BackfillRequest request, int remainingPollCount) {
+        if (store.getState().seqNo() < request.minimumMark() && remainingPollCount > 0) {
+            CompletableFuture<Void> delay = new CompletableFuture<>();
+            loop.schedule(MARK_POLL_INTERVAL, () -> delay.complete(null));
+            return delay.thenCompose(_ -> submitRequest(request, remainingPollCount - 1));
+        }
         try {
             return CompletableFuture.supplyAsync(() -> readChunk(request), executor);
         } catch (RejectedExecutionException _) {

@@ -14,14 +14,17 @@ final class RangeScanner implements AutoCloseable {
     /** Bounds the time of a scan that finds few changes. */
     static final int MAX_SCANNED_KEY_COUNT = 200_000;
 
+    /** A seek reads a block in every level, because the sources have no block cache. This many steps cost as much. */
+    private static final int MAX_STEP_COUNT = 24;
+
     private static final int MAX_CHUNK_BYTES = 16 << 20;
 
     private final RocksIterator metadata;
     private final RocksIterator sources;
     private final SourceCodec codec;
 
-    /** Whether {@code sources} is at the live document that precedes the position of {@code metadata}. */
-    private boolean sourcesAdjacent;
+    /** The live documents between the positions of {@code sources} and {@code metadata}. Each has one source. */
+    private int skippedCount = MAX_STEP_COUNT;
 
     RangeScanner(RocksIterator metadata, RocksIterator sources, SourceCodec codec) {
         this.codec = codec;
@@ -49,7 +52,7 @@ final class RangeScanner implements AutoCloseable {
             MetadataRow document = MetadataRow.decodeValue(metadata.value());
             boolean live = document.kind() == DocumentState.Kind.LIVE;
             if (document.seqNo() <= request.sinceSeqNo()) {
-                sourcesAdjacent &= !live;
+                skippedCount += live ? 1 : 0;
                 continue;
             }
             String id = DocumentKey.decodeId(key);
@@ -69,12 +72,14 @@ final class RangeScanner implements AutoCloseable {
     }
 
     private byte[] readSource(byte[] key, MetadataRow document) throws RocksDBException {
-        if (sourcesAdjacent) {
-            sources.next();
+        if (skippedCount < MAX_STEP_COUNT) {
+            for (int step = 0; step <= skippedCount && sources.isValid(); step++) {
+                sources.next();
+            }
         } else {
             sources.seek(key);
         }
-        sourcesAdjacent = true;
+        skippedCount = 0;
         boolean found = sources.isValid() && Arrays.equals(sources.key(), key);
         byte[] source = document.restoreSource(found ? sources.value() : null, codec);
         if (source == null) {

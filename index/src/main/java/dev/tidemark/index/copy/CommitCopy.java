@@ -18,7 +18,10 @@ import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.lucene.index.CorruptIndexException;
@@ -26,13 +29,23 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One attempt to copy a peer's newest exact commit into the local storage. Confined to the event loop. */
+/**
+ * One attempt to copy a peer's newest exact commit into the local storage. Confined to the event loop.
+ *
+ * <p>While the peer runs a backfill, the attempt prefetches the files of its progress commits at a low rate. A backfill seldom
+ * merges, so most of them are in the exact commit too. Only a commit that is described after the prefetch is imported.
+ */
 public final class CommitCopy {
     /** The largest part of a file that one request may ask for. */
     public static final int MAX_CHUNK_BYTES = 1 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(CommitCopy.class);
     private static final int CHUNKS_IN_FLIGHT = 4;
+
+    /** At most 40 MB/s, which exceeds the growth of a shard and leaves both nodes their CPU. */
+    private static final Duration PREFETCH_CHUNK_INTERVAL = Duration.ofMillis(25);
+
+    private static final Duration PREFETCH_POLL_INTERVAL = Duration.ofSeconds(2);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     /** What all copies of a node share. */
@@ -47,7 +60,15 @@ public final class CommitCopy {
     private final Consumer<Optional<Commit>> onFinished;
     private final ArrayDeque<CommitFile> remainingFiles = new ArrayDeque<>();
 
+    /** The files that have been imported, or are being imported for the described commit. */
+    private final Set<CommitFile> importedFiles = new LinkedHashSet<>();
+
+    private boolean prefetching;
+    private boolean awaitingPoll;
+
+    /** Null until the exact commit has been described. */
     private @Nullable Commit source;
+
     private long openingId;
     private long importId = -1;
     private long nextOffset;
@@ -56,6 +77,7 @@ public final class CommitCopy {
     /**
      * Starts the copy. A failure of the local disk goes to {@code replicaScope}.
      *
+     * @param prefetching whether the peer is not exact yet
      * @param onFinished receives the local commit, or nothing if the peer could not provide one
      */
     public CommitCopy(
@@ -64,6 +86,7 @@ public final class CommitCopy {
             ShardId shard,
             ShardStorage storage,
             String peerNode,
+            boolean prefetching,
             Consumer<Optional<Commit>> onFinished) {
         this.environment = environment;
         this.replicaScope = replicaScope;
@@ -72,10 +95,41 @@ public final class CommitCopy {
         this.storage = storage;
         this.peer = new Address(peerNode, Role.INDEX);
         this.onFinished = onFinished;
-        scope.awaitResponse(
-                environment.endpoint().call(peer, Lane.BULK, new DescribeCommitRequest(shard), TIMEOUT),
-                this::beginImport,
-                this::abortCopy);
+        this.prefetching = prefetching;
+        scope.submitTask(environment.executor(), storage::beginImport, id -> {
+            importId = id;
+            requestDescription();
+        });
+    }
+
+    public String getPeerNode() {
+        return peer.node();
+    }
+
+    public boolean isPrefetching() {
+        return prefetching;
+    }
+
+    /** Continues at full speed, to the exact commit that the peer now has. */
+    public void endPrefetch() {
+        prefetching = false;
+        pollDescription();
+    }
+
+    /** Deletes what has been copied, and then reports that there is no commit. */
+    public void cancelCopy() {
+        if (!scope.isOpen()) {
+            return;
+        }
+        Runnable reportFailure = () -> onFinished.accept(Optional.empty());
+        long commitId = importId;
+        scope.close(() -> {
+            if (replicaScope.isOpen() && commitId >= 0) {
+                replicaScope.submitAction(environment.executor(), () -> storage.deleteCommit(commitId), reportFailure);
+            } else if (replicaScope.isOpen()) {
+                reportFailure.run();
+            }
+        });
     }
 
     /** Returns the position from which the copy will replay, once it is known. */
@@ -83,19 +137,64 @@ public final class CommitCopy {
         return Optional.ofNullable(source).map(Commit::getSeqNo);
     }
 
-    private void beginImport(CommitDescription description) {
-        source = description.commit();
+    private void requestDescription() {
+        boolean exact = !prefetching;
+        scope.awaitResponse(
+                environment.endpoint().call(peer, Lane.BULK, new DescribeCommitRequest(shard, exact), TIMEOUT),
+                description -> beginTransfer(description, exact),
+                error -> {
+                    if (exact) {
+                        abortCopy(error);
+                    } else {
+                        scheduleDescription();
+                    }
+                });
+    }
+
+    private void scheduleDescription() {
+        awaitingPoll = true;
+        if (prefetching) {
+            scope.scheduleTask(PREFETCH_POLL_INTERVAL, this::pollDescription);
+        } else {
+            pollDescription();
+        }
+    }
+
+    private void pollDescription() {
+        if (awaitingPoll) {
+            awaitingPoll = false;
+            requestDescription();
+        }
+    }
+
+    private void beginTransfer(CommitDescription description, boolean exact) {
         openingId = description.openingId();
-        remainingFiles.addAll(description.files());
-        LOG.info("Shard {} copies the commit at seqNo {} from {}", shard, source.getSeqNo(), peer.node());
-        scope.submitTask(environment.executor(), storage::beginImport, id -> {
-            importId = id;
-            requestChunks(description.commit());
-        });
+        List<CommitFile> obsoleteFiles = importedFiles.stream()
+                .filter(file -> !description.files().contains(file))
+                .toList();
+        obsoleteFiles.forEach(importedFiles::remove);
+        description.files().stream().filter(importedFiles::add).forEach(remainingFiles::add);
+        if (exact) {
+            source = description.commit();
+            LOG.info(
+                    "Shard {} copies the commit at seqNo {} from {}, and lacks {} of its {} files",
+                    shard,
+                    source.getSeqNo(),
+                    peer.node(),
+                    remainingFiles.size(),
+                    importedFiles.size());
+        }
+        long commitId = importId;
+        TaskScope.Action deleteFiles = () -> {
+            for (CommitFile file : obsoleteFiles) {
+                storage.deleteImportedFile(commitId, file.name());
+            }
+        };
+        scope.submitAction(environment.executor(), deleteFiles, () -> requestChunks(description.commit()));
     }
 
     private void requestChunks(Commit commit) {
-        while (chunksInFlight < CHUNKS_IN_FLIGHT && !remainingFiles.isEmpty()) {
+        while (chunksInFlight < (prefetching ? 1 : CHUNKS_IN_FLIGHT) && !remainingFiles.isEmpty()) {
             CommitFile file = remainingFiles.element();
             int length = (int) Math.min(MAX_CHUNK_BYTES, file.length() - nextOffset);
             FileChunkRequest request =
@@ -111,8 +210,10 @@ public final class CommitCopy {
                     chunk -> writeChunk(commit, request, chunk),
                     this::abortCopy);
         }
-        if (chunksInFlight == 0) {
+        if (chunksInFlight == 0 && source != null) {
             finishImport(commit.state());
+        } else if (chunksInFlight == 0) {
+            scheduleDescription();
         }
     }
 
@@ -127,7 +228,11 @@ public final class CommitCopy {
         scope.submitAction(environment.executor(), write, () -> {
             environment.metrics().copiedBytes().increment(request.length());
             chunksInFlight--;
-            requestChunks(commit);
+            if (prefetching) {
+                scope.scheduleTask(PREFETCH_CHUNK_INTERVAL, () -> requestChunks(commit));
+            } else {
+                requestChunks(commit);
+            }
         });
     }
 
@@ -152,14 +257,6 @@ public final class CommitCopy {
 
     private void abortCopy(Throwable failure) {
         LOG.warn("Shard {} could not copy the commit of {}: {}", shard, peer.node(), failure.toString());
-        Runnable reportFailure = () -> onFinished.accept(Optional.empty());
-        long commitId = importId;
-        scope.close(() -> {
-            if (replicaScope.isOpen() && commitId >= 0) {
-                replicaScope.submitAction(environment.executor(), () -> storage.deleteCommit(commitId), reportFailure);
-            } else if (replicaScope.isOpen()) {
-                reportFailure.run();
-            }
-        });
+        cancelCopy();
     }
 }

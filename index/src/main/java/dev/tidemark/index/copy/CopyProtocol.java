@@ -12,8 +12,8 @@ import java.util.zip.CRC32C;
 public final class CopyProtocol {
     private CopyProtocol() {}
 
-    /** Asks for the newest exact commit. The peer keeps it for as long as requests for its files keep arriving. */
-    public record DescribeCommitRequest(ShardId shard) implements Request<CommitDescription> {
+    /** Asks for the newest commit, or the newest {@code exact} one. The peer keeps it for as long as requests for its files keep arriving. */
+    public record DescribeCommitRequest(ShardId shard, boolean exact) implements Request<CommitDescription> {
         @Override
         public Class<CommitDescription> getResponseType() {
             return CommitDescription.class;

@@ -32,12 +32,15 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexFormatTooNewException;
 import org.apache.lucene.index.IndexFormatTooOldException;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -184,7 +187,9 @@ final class LuceneShardStorage implements ShardStorage {
         List<CommitFile> files = new ArrayList<>();
         try (Directory directory = openCommitDirectory(commitId)) {
             for (String name : CommitFiles.listFiles(directory)) {
-                files.add(new CommitFile(name, directory.fileLength(name)));
+                try (IndexInput input = directory.openInput(name, IOContext.READONCE)) {
+                    files.add(new CommitFile(name, input.length(), CodecUtil.retrieveChecksum(input)));
+                }
             }
         }
         return files;
@@ -223,6 +228,11 @@ final class LuceneShardStorage implements ShardStorage {
         } catch (IOException e) {
             throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
         }
+    }
+
+    @Override
+    public void deleteImportedFile(long commitId, String name) throws IOException {
+        Files.delete(resolveFile(commitId, name));
     }
 
     @Override

@@ -44,7 +44,8 @@ final class PeerRequestHandler {
     void registerHandlers() {
         Endpoint endpoint = services.context().endpoint();
         endpoint.onRequest(BackfillRequest.class, loop, (_, request) -> readChunk(request, MAX_MARK_POLL_COUNT));
-        endpoint.onRequest(DescribeCommitRequest.class, loop, (_, request) -> describeCommit(request.shard()));
+        endpoint.onRequest(
+                DescribeCommitRequest.class, loop, (_, request) -> describeCommit(request.shard(), request.exact()));
         endpoint.onRequest(FileChunkRequest.class, loop, (_, request) -> readFileChunk(request));
         endpoint.onMessage(CorruptCopyNotice.class, loop, (_, notice) -> manager.scrubReplica(notice.shard()));
     }
@@ -85,11 +86,13 @@ final class PeerRequestHandler {
         });
     }
 
-    private CompletableFuture<CommitDescription> describeCommit(ShardId shard) {
+    private CompletableFuture<CommitDescription> describeCommit(ShardId shard, boolean exact) {
         Replica replica = getReplica(shard);
-        Commit commit = replica.getKeeper()
-                .findExactCommit(Long.MAX_VALUE)
-                .orElseThrow(() -> ApiException.unavailable("shard " + shard + " has no exact commit yet"));
+        Commit commit = replica.getKeeper().listCommits().reversed().stream()
+                .filter(candidate -> !exact || candidate.state().isExact())
+                .findFirst()
+                .orElseThrow(() -> ApiException.unavailable(
+                        "shard " + shard + " has no " + (exact ? "exact " : "") + "commit yet"));
         replica.getKeeper().renewLease(commit.id());
         return readReplica(
                 replica,

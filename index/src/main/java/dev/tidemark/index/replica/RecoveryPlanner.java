@@ -3,8 +3,10 @@ package dev.tidemark.index.replica;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.channel.readpoint.ReplicaStatus.State;
 import dev.tidemark.core.catalog.ShardId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Decides how a replica that is not exact becomes so. Each replica decides alone, from reports that may be outdated. A
@@ -22,6 +24,15 @@ record RecoveryPlanner(RegionSnapshot region, ShardId shard) {
                         && peer.getValue().getNewestHeldSeqNo() >= requiredSeqNo)
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** Returns the peer whose backfill has copied the most documents, if that is more than {@code documentsDone}. */
+    Optional<String> findBackfillingPeer(long documentsDone) {
+        return region.findPeers(shard).entrySet().stream()
+                .filter(peer -> peer.getValue().state() == State.BACKFILLING
+                        && peer.getValue().documentsDone() > documentsDone)
+                .max(Comparator.comparingLong(peer -> peer.getValue().documentsDone()))
+                .map(Map.Entry::getKey);
     }
 
     /** Returns whether a peer may still become a copy source by replay alone. */

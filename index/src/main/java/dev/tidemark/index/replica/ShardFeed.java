@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Opening   -> Streaming   from a commit, from the beginning of generation 1, or with a new backfill
  * Streaming -> Waiting     at a gap, or when a backfill yields to a peer (through Opening, while the applier stops)
  * Waiting   -> Opening     this replica runs the backfill
- * Waiting   -> Copying     a peer is exact
+ * Waiting   -> Copying   a peer is exact, or runs the backfill
  * Copying   -> Opening, or back to Waiting
  * </pre>
  */
@@ -115,6 +115,8 @@ final class ShardFeed implements ShardApplier.Owner {
         RegionSnapshot region = regionSupplier.get();
         if (phase instanceof Waiting(long sinceNanos)) {
             planRestore(region, sinceNanos);
+        } else if (phase instanceof Copying(CommitCopy copy) && copy.isPrefetching()) {
+            revisePrefetch(region, copy);
         } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
             RecoveryPlanner planner = new RecoveryPlanner(region, shard);
             if (!region.isRestoredHere(shard)
@@ -238,7 +240,7 @@ final class ShardFeed implements ShardApplier.Owner {
         List<String> sources = listCopySources(planner);
         if (!sources.isEmpty()) {
             if (now - nextCopyNanos >= 0) {
-                startCopy(sources.get(context.random().nextInt(sources.size())));
+                startCopy(sources.get(context.random().nextInt(sources.size())), false);
             }
             return;
         }
@@ -248,7 +250,26 @@ final class ShardFeed implements ShardApplier.Owner {
                 && region.getLatestSeqNo() >= resumeSeqNo
                 && planner.isBackfillRunner(getDocumentsDone())) {
             startBackfill();
+        } else if (now - nextCopyNanos >= 0) {
+            findPrefetchSource(planner).ifPresent(peer -> startCopy(peer, true));
         }
+    }
+
+    private void revisePrefetch(RegionSnapshot region, CommitCopy copy) {
+        RecoveryPlanner planner = new RecoveryPlanner(region, shard);
+        List<String> sources = listCopySources(planner);
+        if (region.isRestoredHere(shard) && sources.contains(copy.getPeerNode())) {
+            copy.endPrefetch();
+        } else if (!region.isRestoredHere(shard)
+                || !sources.isEmpty()
+                || !findPrefetchSource(planner).equals(Optional.of(copy.getPeerNode()))) {
+            copy.cancelCopy();
+        }
+    }
+
+    private Optional<String> findPrefetchSource(RecoveryPlanner planner) {
+        return planner.findBackfillingPeer(getDocumentsDone())
+                .filter(peer -> context.endpoint().isResponsive(peer) && !planner.isBackfillRunner(getDocumentsDone()));
     }
 
     /** A peer that the relays reach may be out of this node's reach. Waiting for it could stall the read point. */
@@ -268,11 +289,11 @@ final class ShardFeed implements ShardApplier.Owner {
         }
     }
 
-    private void startCopy(String peerNode) {
+    private void startCopy(String peerNode, boolean prefetching) {
         NodeServices services = factory.services();
         CommitCopy.Environment environment = new CommitCopy.Environment(
                 context.endpoint(), services.executors().disk(), services.metrics());
-        phase = new Copying(new CommitCopy(environment, scope, shard, storage, peerNode, copied -> {
+        phase = new Copying(new CommitCopy(environment, scope, shard, storage, peerNode, prefetching, copied -> {
             nextCopyNanos = context.loop().getNanoTime() + COPY_RETRY_DELAY.toNanos();
             copied.ifPresentOrElse(this::openCopiedCommit, this::enterWaiting);
         }));

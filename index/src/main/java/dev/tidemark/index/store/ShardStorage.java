@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * a corrupt or unreadable file names the file.
  */
 public interface ShardStorage extends AutoCloseable {
-    /** One file of a commit. */
-    record CommitFile(String name, long length) {}
+    /** One file of a commit. Equal files of two commits have the same content. */
+    record CommitFile(String name, long length, long checksum) {}
 
     /** Returns the commits whose checksums match, and deletes everything else. Precedes every other call. */
     List<Commit> loadCommits() throws IOException;
@@ -44,6 +44,8 @@ public interface ShardStorage extends AutoCloseable {
     long beginImport() throws IOException;
 
     void importFile(long commitId, String name, long offset, byte[] bytes) throws IOException;
+
+    void deleteImportedFile(long commitId, String name) throws IOException;
 
     /** Verifies the imported files and makes them a commit. */
     Commit finishImport(long commitId, ShardState state) throws IOException;

@@ -11,6 +11,7 @@ import dev.tidemark.index.copy.CopyProtocol.CommitDescription;
 import dev.tidemark.index.copy.CopyProtocol.DescribeCommitRequest;
 import dev.tidemark.index.copy.CopyProtocol.FileChunkRequest;
 import dev.tidemark.index.store.Commit;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -162,6 +163,20 @@ class RecoveryTest {
     }
 
     @Test
+    void secondReplicaCopiesFilesWhileTheFirstRunsItsBackfill() {
+        region.cutsOver = false;
+        Counter copiedBytes = region.processes.get("b").metrics().copiedBytes();
+        double initialBytes = copiedBytes.count();
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
+        region.awaitCondition("a prefetch", () -> copiedBytes.count() > initialBytes);
+        assertThat(getTargetStatus("a").exactFromSeqNo()).isZero();
+        region.cutsOver = true;
+        region.awaitCondition(
+                "cutover", () -> region.home.getIndex().generations().size() == 1);
+        region.awaitConvergence();
+    }
+
+    @Test
     void restartsWithABackfillResultThatWasKeptForAPeer() throws IOException {
         region.cutsOver = false;
         region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
@@ -298,7 +313,7 @@ class RecoveryTest {
             region.startNode("a", region.createDisk());
             region.simulation.runFor(Duration.ofSeconds(3));
             descriptions.add(
-                    region.callNode("a", new DescribeCommitRequest(SHARD)).join());
+                    region.callNode("a", new DescribeCommitRequest(SHARD, true)).join());
         }
         Commit commit = descriptions.getLast().commit();
         String name = descriptions.getLast().files().getFirst().name();

@@ -3,6 +3,7 @@ package dev.tidemark.rig.simulation;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.index.copy.CopyProtocol.FileChunk;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardStorage;
@@ -93,7 +94,9 @@ final class MemoryShardStorage implements ShardStorage {
 
     @Override
     public List<CommitFile> listFiles(long commitId) throws IOException {
-        return List.of(new CommitFile(FILE_NAME, encodeFile(commitId).length));
+        byte[] bytes = encodeFile(commitId);
+        return List.of(
+                new CommitFile(FILE_NAME, bytes.length, FileChunk.ofBytes(bytes).checksum()));
     }
 
     @Override
@@ -110,6 +113,11 @@ final class MemoryShardStorage implements ShardStorage {
     public void importFile(long commitId, String name, long offset, byte[] bytes) throws IOException {
         node.requireSpace();
         importedFiles.put(commitId, bytes);
+    }
+
+    @Override
+    public void deleteImportedFile(long commitId, String name) {
+        importedFiles.remove(commitId);
     }
 
     @Override
