@@ -158,6 +158,7 @@ public final class HomeRole implements AutoCloseable {
                             sequencerLoop,
                             workers,
                             workerCount,
+                            stateMachine.getProposedRecords(),
                             context.metrics()),
                     applied);
         }

@@ -9,6 +9,7 @@ import dev.tidemark.home.consensus.ReplicatedStateMachine;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.ShadowLeader;
 import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.home.sequencer.ProposedRecords;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.StoreUpdate;
@@ -47,6 +48,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private final HomeChannel channel;
     private final CommitTimeline timeline;
     private final TermListener termListener;
+    private final ProposedRecords proposedRecords = new ProposedRecords();
     private volatile AppliedState applied;
     private boolean leading;
 
@@ -68,6 +70,10 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         Gauge.builder("tidemark.home.store.seq.no", store::getReadableSeqNo).register(context.metrics());
     }
 
+    ProposedRecords getProposedRecords() {
+        return proposedRecords;
+    }
+
     @Override
     public void applyEntry(LogPosition position, byte[] payload) {
         AppliedState previous = applied;
@@ -86,7 +92,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         channel.append(batch).join();
         applied = new AppliedState(
                 position, batch.lastSeqNo(), Objects.requireNonNullElse(batch.tick(), previous.tick()), catalog);
-        writer.submitUpdate(new StoreUpdate(applied, batch, entry.deltasBySeqNo()));
+        writer.submitUpdate(new StoreUpdate(applied, batch, entry.deltasBySeqNo(), proposedRecords.takeRecords(entry)));
         if (!leading) {
             var _ = shadowLeader.offerEntry(applied, entry);
         }

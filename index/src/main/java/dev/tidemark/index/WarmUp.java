@@ -70,7 +70,8 @@ final class WarmUp {
             {"text": "warm up %1$d", "keyword": "k%2$d", "number": %1$d, "date": %1$d, "point": {"lat": 1, "lon": 2}}""".formatted(seqNo, seqNo % 3).getBytes(StandardCharsets.UTF_8);
                 // The ids repeat, so that later refreshes apply deletions.
                 String id = Integer.toString(seqNo % (DOCUMENTS_PER_REFRESH * 2));
-                writer.applyLiveRecord(new DocumentRecord.Put(seqNo, SHARD.indexId(), id, seqNo, source));
+                writer.applyRecord(
+                        new DocumentRecord.Put(seqNo, SHARD.indexId(), id, seqNo, source), ShardWriter.Mode.LIVE);
                 if (seqNo % DOCUMENTS_PER_REFRESH == 0) {
                     searchSnapshot(
                             new SnapshotView(SHARD, layout, (LuceneSnapshot) writer.openSnapshot()), searchService);

@@ -44,12 +44,13 @@ final class WriteForwarder {
 
     // Guarded by this, which is cheaper than waking the loop for each write.
     private Group pending = new Group();
-    private boolean intervalOpen;
+    private long intervalEndNanos;
 
     WriteForwarder(HomeClient home, EventLoop loop, Duration defaultTimeout) {
         this.home = home;
         this.loop = loop;
         this.defaultTimeout = defaultTimeout;
+        intervalEndNanos = loop.getNanoTime();
     }
 
     CompletableFuture<List<WriteResult>> sendOperations(List<WriteOperation> operations, WriteOptions options) {
@@ -85,43 +86,41 @@ final class WriteForwarder {
             return sendOperations(List.of(operation), options).thenApply(List::getFirst);
         }
         CompletableFuture<WriteResult> result = new CompletableFuture<>();
-        boolean startsInterval;
-        Group full = null;
+        Group due = null;
         synchronized (this) {
-            pending.operations.add(operation);
-            pending.results.add(result);
-            pending.byteCount += operation.body().length + operation.id().length();
-            startsInterval = !intervalOpen;
-            intervalOpen = true;
-            if (!startsInterval && pending.byteCount >= MAX_COALESCED_BYTES) {
-                full = takePending();
+            Group group = pending;
+            group.operations.add(operation);
+            group.results.add(result);
+            group.byteCount += operation.body().length + operation.id().length();
+            long delayNanos = intervalEndNanos - loop.getNanoTime();
+            if (delayNanos <= 0 || group.byteCount >= MAX_COALESCED_BYTES) {
+                due = takePending();
+            } else if (group.operations.size() == 1) {
+                loop.schedule(Duration.ofNanos(delayNanos), () -> sendIfPending(group));
             }
         }
-        if (startsInterval) {
-            startInterval();
-        } else if (full != null) {
-            sendGroup(full);
+        if (due != null) {
+            sendGroup(due);
         }
         return result;
     }
 
-    private void startInterval() {
-        Group group;
+    private void sendIfPending(Group group) {
         synchronized (this) {
-            intervalOpen = !pending.operations.isEmpty();
-            if (!intervalOpen) {
+            if (!group.equals(pending)) {
                 return;
             }
-            group = takePending();
+            takePending();
         }
-        int stepCount = Math.min(group.operations.size(), MAX_COALESCING_STEP_COUNT);
-        loop.schedule(COALESCING_STEP.multipliedBy(stepCount), this::startInterval);
         sendGroup(group);
     }
 
+    /** Starts the next interval. */
     private synchronized Group takePending() {
         Group group = pending;
         pending = new Group();
+        intervalEndNanos = loop.getNanoTime()
+                + COALESCING_STEP.toNanos() * Math.min(group.operations.size(), MAX_COALESCING_STEP_COUNT);
         return group;
     }
 

@@ -149,7 +149,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         ShardWriter writer = storage.openWriter(null);
         int backfillCount = puts.size() - random.nextInt(puts.size() / 16, puts.size() / 8 + 1);
         for (int i = 0; i < backfillCount; i++) {
-            writer.applyRecord(puts.get(i), false);
+            writer.applyRecord(puts.get(i), ShardWriter.Mode.BACKFILL);
             if (i > puts.size() * 5 / 8 && random.nextInt(puts.size()) < 24) {
                 writer.openSnapshot().close();
             }
@@ -157,7 +157,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         // This snapshot ends the backfill, so that the next one flushes nothing.
         writer.openSnapshot().close();
         for (Put put : puts.subList(backfillCount, puts.size())) {
-            writer.applyLiveRecord(put);
+            writer.applyRecord(put, ShardWriter.Mode.LIVE);
         }
         return ((LuceneSnapshot) writer.openSnapshot()).getSearcher();
     }

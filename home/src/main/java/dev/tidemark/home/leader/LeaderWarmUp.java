@@ -14,6 +14,7 @@ import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.sequencer.LeaderTerm;
+import dev.tidemark.home.sequencer.ProposedRecords;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
@@ -67,7 +68,16 @@ public final class LeaderWarmUp {
     /** Creates a leader that does all its work on {@code loop}, and whose entries are discarded. */
     static Leader createPrivateLeader(EventLoop loop, AppliedState applied, DocumentReader store) {
         return new Leader(
-                new LeaderTerm(new DiscardingLog(), 1, 1, Settings.DEFAULTS, loop, loop, 1, new SimpleMeterRegistry()),
+                new LeaderTerm(
+                        new DiscardingLog(),
+                        1,
+                        1,
+                        Settings.DEFAULTS,
+                        loop,
+                        loop,
+                        1,
+                        new ProposedRecords(),
+                        new SimpleMeterRegistry()),
                 applied,
                 store,
                 new CommitTimeline(loop.getNanoTime()));

@@ -22,6 +22,7 @@ public record LeaderTerm(
         EventLoop loop,
         Executor workers,
         int workerCount,
+        ProposedRecords proposedRecords,
         MeterRegistry metrics) {
     Timer createStageTimer(String stage) {
         return metrics.timer("tidemark.home.write.latency", "stage", stage);

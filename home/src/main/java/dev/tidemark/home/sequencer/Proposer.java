@@ -315,6 +315,9 @@ public final class Proposer {
             if (proposal.payload == null) {
                 return;
             }
+            if (!proposal.records.isEmpty()) {
+                term.proposedRecords().offerRecords(term.epochId(), proposal.firstSeqNo, proposal.records);
+            }
             CompletableFuture<Long> result = term.log().append(term.term(), proposal.payload);
             if (isRefused(result)) {
                 // Before a handover the log refuses new entries, but commits those that it has. Stopping before they

@@ -73,9 +73,7 @@ record EncodedUpdates(
     private static Map<DocumentKey, LastRecords> collectLastRecords(List<StoreUpdate> updates) {
         Map<DocumentKey, LastRecords> documents = new LinkedHashMap<>();
         for (StoreUpdate update : updates) {
-            for (LogRecord record : update.batch() == null
-                    ? List.<LogRecord>of()
-                    : update.batch().decodeRecords()) {
+            for (LogRecord record : update.listRecords()) {
                 if (record instanceof DocumentRecord document) {
                     SourceDelta delta = update.deltasBySeqNo().get(document.seqNo());
                     documents.merge(

@@ -1,12 +1,29 @@
 package dev.tidemark.home.store;
 
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.LogRecord;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The effect of one Raft entry: its records, if it has any, the deltas of some of them, and the state after it. */
-public record StoreUpdate(AppliedState state, @Nullable Batch batch, Map<Long, SourceDelta> deltasBySeqNo) {
+/**
+ * The effect of one Raft entry: its records, if it has any, the deltas of some of them, and the state after it.
+ *
+ * @param decodedRecords the records of {@code batch}, if they are known without decoding it
+ */
+public record StoreUpdate(
+        AppliedState state,
+        @Nullable Batch batch,
+        Map<Long, SourceDelta> deltasBySeqNo,
+        @Nullable List<LogRecord> decodedRecords) {
     public StoreUpdate(AppliedState state, @Nullable Batch batch) {
-        this(state, batch, Map.of());
+        this(state, batch, Map.of(), null);
+    }
+
+    List<LogRecord> listRecords() {
+        if (decodedRecords != null) {
+            return decodedRecords;
+        }
+        return batch == null ? List.of() : batch.decodeRecords();
     }
 }

@@ -22,6 +22,7 @@ import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.home.sequencer.ProposedRecords;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
@@ -67,6 +68,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     int maxStoreDelayMs = 10;
 
     private final RoleContext context;
+    private final ProposedRecords proposedRecords = new ProposedRecords();
     private final List<StoreUpdate> committedUpdates = new ArrayList<>();
     private final Endpoint client;
     private final LeaderService service;
@@ -128,6 +130,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         context.loop(),
                         task -> runLater(1, task),
                         4,
+                        proposedRecords,
                         context.metrics()),
                 applied);
     }
@@ -207,7 +210,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                 batch.findCatalog().orElse(applied.catalog()));
         timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
         committedBatches.add(batch);
-        committedUpdates.add(new StoreUpdate(applied, batch, entry.deltasBySeqNo()));
+        committedUpdates.add(
+                new StoreUpdate(applied, batch, entry.deltasBySeqNo(), proposedRecords.takeRecords(entry)));
         commitNanos.add(simulation.getNanoTime());
         int batchCount = committedBatches.size();
         runLater(maxStoreDelayMs, () -> storeBatches(batchCount));

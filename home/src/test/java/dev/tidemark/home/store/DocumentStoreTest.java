@@ -152,7 +152,7 @@ class DocumentStoreTest {
         states.put(id, change.createState(seqNo));
         expected.put(id, record);
         StoreUpdate update = createUpdate(List.of(record));
-        return new StoreUpdate(update.state(), update.batch(), delta == null ? Map.of() : Map.of(seqNo, delta));
+        return new StoreUpdate(update.state(), update.batch(), delta == null ? Map.of() : Map.of(seqNo, delta), null);
     }
 
     @Test

@@ -144,7 +144,9 @@ public final class ShardApplier {
         stepRunning = true;
         dispatchedSeqNo = endSeqNo;
         long afterSeqNo = appliedSeqNo;
-        ApplyStep.RecordSink sink = backfill == null ? writer::applyLiveRecord : backfill.beginLiveStep(endSeqNo);
+        ApplyStep.RecordSink sink = backfill == null
+                ? record -> writer.applyRecord(record, ShardWriter.Mode.LIVE)
+                : backfill.beginLiveStep(endSeqNo);
         TaskScope.Action applyBatches = () ->
                 environment.metrics().appliedRecords().increment(ApplyStep.applyBatches(batches, afterSeqNo, sink));
         if (endTick == null || !isSnapshotDue()) {

@@ -53,7 +53,7 @@ final class BackfillWriter {
                 recentSeqNos.put(record.id(), record.seqNo());
             }
         }
-        writer.applyRecord(record, false);
+        writer.applyRecord(record, ShardWriter.Mode.BACKFILL);
     }
 
     /** Applies the payload of a chunk, and returns the count of documents in it. */
@@ -71,7 +71,11 @@ final class BackfillWriter {
             }
             synchronized (getLock(document)) {
                 if (recentSeqNos.getOrDefault(document.id(), 0L) < document.seqNo()) {
-                    writer.applyRecord(document, startedEmpty && !changedSinceStart);
+                    writer.applyRecord(
+                            document,
+                            startedEmpty && !changedSinceStart
+                                    ? ShardWriter.Mode.BACKFILL_ABSENT
+                                    : ShardWriter.Mode.BACKFILL);
                 }
             }
         }

@@ -119,7 +119,8 @@ final class LuceneShardStorage implements ShardStorage {
         if (base != null) {
             writer.warmInitialSegments();
             try (Directory directory = openCommitDirectory(base.id())) {
-                BufferedRecordFile.readRecords(directory, shard.indexId(), writer::applyLiveRecord);
+                BufferedRecordFile.readRecords(
+                        directory, shard.indexId(), record -> writer.applyRecord(record, ShardWriter.Mode.LIVE));
             }
         }
         return writer;

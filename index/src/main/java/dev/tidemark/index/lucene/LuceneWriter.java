@@ -101,16 +101,15 @@ final class LuceneWriter implements ShardWriter {
     }
 
     @Override
-    public synchronized void applyLiveRecord(DocumentRecord record) throws IOException {
-        getIndex().applyRecord(record, false, computeMaxBufferBytes());
-    }
-
-    @Override
-    public synchronized void applyRecord(DocumentRecord record, boolean absent) throws IOException {
+    public synchronized void applyRecord(DocumentRecord record, Mode mode) throws IOException {
         BufferedIndex index = getIndex();
+        if (mode == Mode.LIVE) {
+            index.applyRecord(record, false, computeMaxBufferBytes());
+            return;
+        }
         setBackfilling(true);
         index.makeFlushOnly();
-        index.applyRecord(record, absent, node.getBackfillBufferBytes());
+        index.applyRecord(record, mode == Mode.BACKFILL_ABSENT, node.getBackfillBufferBytes());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tidemark.index.memory;
 
 import java.nio.charset.StandardCharsets;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class AsciiTokenizer {
     /** Text with more characters between two spaces is left to Lucene, which splits a token at 255. */
     private static final int MAX_WORD_LENGTH = 250;
+
+    private static final long LOW_BITS = 0x0101010101010101L;
 
     private static final int LETTER = 1;
     private static final int DIGIT = 2;
@@ -58,11 +61,24 @@ final class AsciiTokenizer {
         if (bytes.length != text.length()) {
             return null;
         }
-        for (int index = 0; index < bytes.length; index++) {
-            // Both differences are negative only from 'A' to 'Z'.
-            bytes[index] |= (byte) ((('A' - 1 - bytes[index]) & (bytes[index] - 'Z' - 1)) >> 31 & ('a' - 'A'));
-        }
+        convertToLowerCase(bytes);
         return new AsciiTokenizer(bytes);
+    }
+
+    private static void convertToLowerCase(byte[] ascii) {
+        int index = 0;
+        for (; index + Long.BYTES <= ascii.length; index += Long.BYTES) {
+            BitUtil.VH_LE_LONG.set(ascii, index, convertToLowerCase((long) BitUtil.VH_LE_LONG.get(ascii, index)));
+        }
+        for (; index < ascii.length; index++) {
+            ascii[index] = (byte) convertToLowerCase(ascii[index]);
+        }
+    }
+
+    /** Converts eight characters. The sums set a byte's high bit from 'A' on and after 'Z', and never carry. */
+    private static long convertToLowerCase(long ascii) {
+        long upperCase = (ascii + LOW_BITS * (0x80 - 'A')) & ~(ascii + LOW_BITS * (0x7F - 'Z')) & (LOW_BITS << 7);
+        return ascii | upperCase >>> 2;
     }
 
     /** Returns the array in which every term lies. */

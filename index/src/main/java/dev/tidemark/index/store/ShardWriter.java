@@ -6,20 +6,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The mutable, non-durable documents of a shard. Calls block. Thread-safe. */
 public interface ShardWriter extends AutoCloseable {
-    /**
-     * Replaces or deletes the document. A document that cannot be indexed is stored unindexed (I2).
-     *
-     * @param absent whether the caller knows that the shard has no document with this id
-     */
-    void applyRecord(DocumentRecord record, boolean absent) throws IOException;
-
-    /**
-     * Has the effect of {@link #applyRecord}, but leaves the next snapshot cheap. After that method, the next snapshot
-     * first writes the documents in memory to the disk.
-     */
-    default void applyLiveRecord(DocumentRecord record) throws IOException {
-        applyRecord(record, false);
+    /** How a record is applied. */
+    enum Mode {
+        /** Leaves the next snapshot cheap. */
+        LIVE,
+        /** Costs less, but the next snapshot first writes the documents in memory to the disk. */
+        BACKFILL,
+        /** As {@link #BACKFILL}, for an id of which the caller knows that the shard has no document. */
+        BACKFILL_ABSENT
     }
+
+    /** Replaces or deletes the document. A document that cannot be indexed is stored unindexed (I2). */
+    void applyRecord(DocumentRecord record, Mode mode) throws IOException;
 
     /** Names the first document that this writer, or the commit that it started from, stored unindexed. */
     @Nullable

@@ -15,6 +15,7 @@ import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardStorage;
+import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -119,7 +120,7 @@ class LuceneWriterTest {
             writer.setBufferBytes(BUFFER_BYTES);
             while (held.size() < 26) {
                 for (int count = 0; count < 170; count++) {
-                    writer.applyLiveRecord(generator.createPut(++seqNo, "id-" + seqNo));
+                    writer.applyRecord(generator.createPut(++seqNo, "id-" + seqNo), ShardWriter.Mode.LIVE);
                 }
                 held.add((LuceneSnapshot) writer.openSnapshot());
             }
@@ -157,7 +158,8 @@ class LuceneWriterTest {
         applyRandomRecords(writer, false);
         Snapshot snapshot = writer.openSnapshot();
         writer.close();
-        assertThatThrownBy(() -> writer.applyRecord(generator.createPut(seqNo + 1, "a"), true))
+        assertThatThrownBy(
+                        () -> writer.applyRecord(generator.createPut(seqNo + 1, "a"), ShardWriter.Mode.BACKFILL_ABSENT))
                 .isInstanceOf(AlreadyClosedException.class);
         assertAndClose(new ExpectedSnapshot(snapshot, seqNos));
         assertThat(writer.isDestroyed()).isTrue();
@@ -182,9 +184,9 @@ class LuceneWriterTest {
     @Test
     void liveDocumentThatCannotBeIndexedReplacesItsOldVersionUnindexed() throws IOException {
         try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
-            writer.applyLiveRecord(generator.createPut(1, "a"));
+            writer.applyRecord(generator.createPut(1, "a"), ShardWriter.Mode.LIVE);
             byte[] source = "{\"number\": \"many\"}".getBytes(StandardCharsets.UTF_8);
-            writer.applyLiveRecord(new DocumentRecord.Put(2, SHARD.indexId(), "a", 2, source));
+            writer.applyRecord(new DocumentRecord.Put(2, SHARD.indexId(), "a", 2, source), ShardWriter.Mode.LIVE);
             assertThat(writer.getUnindexedDocumentError()).contains("document [a]");
             assertAndClose(new ExpectedSnapshot(writer.openSnapshot(), Map.of("a", 2L)));
         }
@@ -219,9 +221,9 @@ class LuceneWriterTest {
                 seqNos.put(id, seqNo);
             }
             if (live) {
-                writer.applyLiveRecord(record);
+                writer.applyRecord(record, ShardWriter.Mode.LIVE);
             } else {
-                writer.applyRecord(record, false);
+                writer.applyRecord(record, ShardWriter.Mode.BACKFILL);
             }
         }
     }

@@ -15,6 +15,7 @@ import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.LeaderService;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.home.sequencer.ProposedRecords;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
@@ -122,6 +123,7 @@ final class LogNode implements ReplicatedLog, DocumentReader {
                         process,
                         workers,
                         2,
+                        new ProposedRecords(),
                         context.metrics()),
                 getApplied());
     }

@@ -167,9 +167,9 @@ final class MemoryShardStorage implements ShardStorage {
         }
 
         @Override
-        public void applyRecord(DocumentRecord record, boolean absent) {
+        public void applyRecord(DocumentRecord record, Mode mode) {
             DocumentRecord replaced = recordsByHash.put(HashRange.hashId(record.id()), record);
-            checkers.order().checkOverwrite(replica, replaced, record, absent);
+            checkers.order().checkOverwrite(replica, replaced, record, mode == Mode.BACKFILL_ABSENT);
         }
 
         @Override
