@@ -72,6 +72,7 @@ public final class Backfill {
     private long dispatchedSeqNo;
     private long prunedSeqNo;
     private boolean indexing;
+    private boolean published;
     private int windowSize;
     private long failureCount;
 
@@ -101,6 +102,15 @@ public final class Backfill {
 
     public BackfillProgress getProgress() {
         return progress;
+    }
+
+    /** Records that the exact snapshot has been opened. Until then the live stream waits for the last flush. */
+    public void markPublished() {
+        published = true;
+    }
+
+    public boolean isPublished() {
+        return published;
     }
 
     public long estimateDocumentsTotal() {
