@@ -195,3 +195,15 @@ Three assertions demanded that relay 1 takes the WAN copy back after its fault. 
   It no longer has to be the first.
 
 Not yet second-read.
+
+## The campaign's bulk writers have a gateway of their own
+
+In the campaigns on separate machines, `bench` sent its 30,000 writes/s through the three home gateways, which are also
+targets of faults. It counts lag from a write's scheduled time, so a write that waits in the socket of a gateway that is
+paused for 5 s fails its 3 s check before it is saved. P1 starts when a write is durable, and no server can change that result.
+
+`bench` now writes, and probes home, through a fourth home gateway that gets no fault. Its 3 s, from the scheduled time, stay:
+they include every election. `audit` still writes and reads through all gateways, the faulty ones too. The layout goes back to that of
+runs 1 and 2, where one fault hits a relay, a gateway and shard replicas at once, with a `weight` of 40 for those nodes. The fault
+schedule's seed, `bench`'s seeds and rates, and the audit's seed are unchanged. The farthest region has six 4-core index nodes
+in place of three of 8 cores, and only three of the six get faults.
