@@ -99,7 +99,9 @@ final class BufferedIndex {
         if (buffer.getAllocatedBytes() + (long) deletions.size() * DELETION_BYTES > maxBufferBytes) {
             startFlush(buffer.isSearchable());
         }
-        if (vocabularies.getAllocatedBytes() > maxBufferBytes / (buffer.isSearchable() ? 2 : 1)) { discardVocabularies(); }
+        if (vocabularies.getAllocatedBytes() > maxBufferBytes / (buffer.isSearchable() ? 2 : 1)) {
+            discardVocabularies();
+        }
     }
 
     /** Changes to buffers that hold more documents and are cheaper to fill, until the next {@link #makeSearchable}. */

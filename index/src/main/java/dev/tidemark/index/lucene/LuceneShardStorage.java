@@ -226,6 +226,9 @@ final class LuceneShardStorage implements ShardStorage {
             while (buffer.hasRemaining()) {
                 channel.write(buffer, offset + buffer.position());
             }
+            if ((offset + bytes.length) % FileNamingDirectory.SYNC_INTERVAL_BYTES < bytes.length) {
+                channel.force(false);
+            }
         } catch (IOException e) {
             throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
         }
