@@ -43,6 +43,10 @@ public final class HttpServer implements AutoCloseable {
     private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final EventLoopGroup ioThreads;
+
+    /** An overloaded I/O thread would accept connections so late that their clients have already given up. */
+    private final EventLoopGroup acceptorThread;
+
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final int maxConnectionCount;
     private final HttpExchange.Environment environment;
@@ -82,6 +86,7 @@ public final class HttpServer implements AutoCloseable {
         Gauge.builder("tidemark.http.inflight.bytes", budget::getUsedBytes).register(registry);
         ioThreads = Sockets.createEventLoopGroup(
                 "http-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+        acceptorThread = Sockets.createEventLoopGroup("http-acceptor", 1);
         port = bindSocket(address);
         if (sslContext != null) {
             ioThreads.scheduleWithFixedDelay(
@@ -94,7 +99,7 @@ public final class HttpServer implements AutoCloseable {
 
     private int bindSocket(InetSocketAddress address) {
         ChannelFuture binding = new ServerBootstrap()
-                .group(ioThreads)
+                .group(acceptorThread, ioThreads)
                 .channel(Sockets.getServerChannelType())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
@@ -150,6 +155,7 @@ public final class HttpServer implements AutoCloseable {
     public void close() {
         stopping = true;
         listeners.close().awaitUninterruptibly();
+        acceptorThread.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
         while (!connections.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
             int previousCount = connections.size();

@@ -63,6 +63,7 @@ final class ConnectionPool {
     private final SequencedSet<Exchange> queuedExchanges = new LinkedHashSet<>();
     private int connectionCount;
     private int connectingCount;
+    private long responseCount;
     private long nextConnectNanos = System.nanoTime() - CONNECT_BURST_COUNT * CONNECT_INTERVAL_NANOS;
     private volatile boolean connectScheduled;
     private boolean closed;
@@ -134,7 +135,7 @@ final class ConnectionPool {
         while (!connectScheduled
                 && !closed
                 && connectionCount < connectionLimit
-                && connectingCount < queuedExchanges.size()) {
+                && connectingCount < Math.min(CONNECT_BURST_COUNT, queuedExchanges.size())) {
             long nowNanos = System.nanoTime();
             long delayNanos = Math.max(nextConnectNanos - nowNanos, -CONNECT_BURST_COUNT * CONNECT_INTERVAL_NANOS);
             if (delayNanos > 0) {
@@ -156,6 +157,7 @@ final class ConnectionPool {
     private void openConnection() {
         connectionCount++;
         connectingCount++;
+        long earlierResponseCount = responseCount;
         new Bootstrap()
                 .group(loop)
                 .channel(Sockets.getChannelType())
@@ -179,22 +181,27 @@ final class ConnectionPool {
                             ? connected.channel().pipeline().get(SslHandler.class)
                             : null;
                     Future<?> established = tls == null ? connected : tls.handshakeFuture();
-                    established.addListener(result -> finishConnect(connected.channel(), result));
+                    established.addListener(
+                            result -> finishConnect(connected.channel(), result, responseCount > earlierResponseCount));
                 });
     }
 
-    private void finishConnect(Channel channel, Future<?> result) {
+    /** While the gateway is {@code responding} on other connections, the queued requests wait for those. */
+    private void finishConnect(Channel channel, Future<?> result, boolean responding) {
         connectingCount--;
         Connection connection = result.isSuccess() ? channel.pipeline().get(Connection.class) : null;
         if (connection == null) {
             connectionCount--;
             // Only handshakes are rate-limited: requests to a gateway that refuses connections must fail without delay.
             nextConnectNanos -= CONNECT_INTERVAL_NANOS;
-            failQueuedExchanges(result.isSuccess() ? "connection closed" : describeCause(result.cause()));
-            return;
+            if (!responding) {
+                failQueuedExchanges(result.isSuccess() ? "connection closed" : describeCause(result.cause()));
+            }
+        } else {
+            connection.release();
+            channel.closeFuture().addListener(ignored -> connection.handleClose());
         }
-        connection.release();
-        channel.closeFuture().addListener(ignored -> connection.handleClose());
+        connectIfNeeded();
     }
 
     private void failQueuedExchanges(String reason) {
@@ -289,6 +296,7 @@ final class ConnectionPool {
                 return;
             }
             current = null;
+            responseCount++;
             exchange.cancelTimer();
             RestResponse response = new RestResponse(
                     gateway,

@@ -86,7 +86,7 @@ class RestClientTest {
                         .toArray(CompletableFuture[]::new))
                 .join();
         long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
-        // Each of the two I/O threads opens a burst of 33 connections, and then one every 40 ms.
+        // Each of the two I/O threads opens a burst of at most 33 connections, and then one every 40 ms.
         assertThat((long) requestCount.get()).isBetween(1L, 2 * (33 + elapsedMillis / 40));
     }
 
