@@ -183,7 +183,7 @@ repeats the read until no listing has changed for 2 s, or for the run's longest 
 - The comparison of every region with the last read, and all listings without such writes, are unchanged.
 
 The only histories that now pass and failed before are those in which a write of unknown outcome took effect between two
-reads. `LATE_WRITES` is one. Not yet second-read.
+reads. `LATE_WRITES` is one. Its second reading is the last row of the table above.
 
 ## The WAN copy stays with the relay that took it over
 
@@ -194,7 +194,12 @@ Three assertions demanded that relay 1 takes the WAN copy back after its fault. 
 - `ChannelSimulationTest`: after random faults, exactly one relay of each region pulls from the leader, and both others from it.
   It no longer has to be the first.
 
-Not yet second-read.
+**Verdict: the three assertions are as strict, but the product's change weakened five tests that nobody edited.**
+`NodeFailureIT`, `DelayedDeliveryIT`, `RebuildIT`, `CutoverIT` and `bench --kill relay` all took the first relay to be the one
+that pulls the WAN copy. After any earlier fault, or a slow start, they would have hit another relay and still passed. They now
+find that relay through `relay_wan_active`; the two that pause it first move the copy to the relay without a gateway.
+The handover was also the only check that a relay can pull again after its fault, so `RelayTreeTest` now pauses the WAN relay
+once more, with the same 400 ms. All of these pass, except that `CutoverIT` and `bench --kill relay` were left to the full suite.
 
 ## The campaign's bulk writers have a gateway of their own
 
@@ -207,3 +212,35 @@ they include every election. `audit` still writes and reads through all gateways
 runs 1 and 2, where one fault hits a relay, a gateway and shard replicas at once, with a `weight` of 40 for those nodes. The fault
 schedule's seed, `bench`'s seeds and rates, and the audit's seed are unchanged. The farthest region has six 4-core index nodes
 in place of three of 8 cores, and only three of the six get faults.
+
+**Verdict: the old test was wrong, and the new one is less strict. It is evidence for P1, not a replacement.** No server can save
+a write that waits in a paused process, so that lag was no violation. But the change removes the fault, where it only had to
+excuse those writes. The reader read the driver and started no cluster. What is lost:
+
+- No gateway is killed, paused or cut off with bulks in flight. Unknown outcomes at a gateway, the burst of late writes when one
+  resumes, and `final_state` after both are now met only by the audit, at about 450 writes/s in place of 30,000.
+- `bench`'s searches at home use the fourth gateway too.
+- The faulty home nodes no longer spend CPU on 10,000 writes/s each, so home is easier than in runs 1 and 2.
+- In the farthest region, 30% of the replicas never get a fault, and a fault of a 4-core node takes half as many as before.
+
+An equally strict pair adds a short run with the old gateways, faults on only those, and `--max-lag 30s`. It is still to be done.
+
+The driver also skips a fault of the log group while a log node is reported as recovering, and that report now lasts until the
+node has caught up. That is fair, as the promises cover one failure at a time. But it skips exactly the faults that gave run 3's
+7 s, so a clean run does not show that they were cured. Report the count of skipped faults with the result.
+
+## Second reading of every change since `97da364`
+
+The reader, a model that wrote none of these changes, read the whole diff of the tests and of `rig`.
+
+| change | verdict |
+| --- | --- |
+| `FlowControlTest`, a region at 100 or 5 writes/s in place of 0 | **Justified, but lost a case.** A stalled region now admits the previous rate on purpose, and nothing bounded a bulk load that starts during the stall. `boundsBulkLoadThatStartsWhileRegionIsStalled` does, for the first 9 s. After 10 s the region counts as recovering, and nothing limits the writes. |
+| `MembershipTest`, one new copy per current copy in place of one per shard | Less strict, because the product now copies in parallel. The limit on moves is unchanged. |
+| `CatchUpLimitTest` | The same bounds. The product limits for a shard's second copy only, so a third may fall behind without a bound. |
+| The client opens at most 25 connections/s per pool, and avoids a gateway at which requests wait | **Milder for the server.** Latency and lag still count from the schedule, so no figure is flattered. But in a stall the backlog waits in `bench`, and no longer in the gateway. Compare overload and election results only between runs of the same `bench`. |
+| `Prefetcher`, and `OpenLoop`'s wake-ups at 400 µs or more | As strict: the same writes, in order, with the same scheduled times. |
+| The simulation's `QueuedRelayObserver` | As strict. Both halves share one loop, so it delays events but never lets the read point fall far behind the log. |
+| `FilteredReadQueueTest`, `DocumentStoreTest`, `RecoveryTest`, `MemorySegmentTest`, `VerifyIT`, `ReplicatedLogTest`, `BulkExecutorTest`, `ScatterSessionTest` | Stricter: new cases, and the old assertions unchanged. |
+| The rest | New signatures only. |
+| `BenchmarkTest.drivesPlainOpenSearch` (`149278e`) | Stricter. It demanded that no lag is reported, and now 1 to 11 samples in 1 s, since `bench` measures lag there. It is no fault test. It does not check the lag's value, and a sampled create that never appears is dropped after 30 s without a report, which can only favour OpenSearch. |

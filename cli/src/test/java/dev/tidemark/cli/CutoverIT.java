@@ -22,9 +22,6 @@ class CutoverIT {
     private static final String REMOTE = "us-west";
     private static final List<String> INDEXES = List.of("stable", "changing");
 
-    /** The relay that pulls the WAN copy, a gateway, and a node that is only an index node. */
-    private static final List<String> REMOTE_NODES = List.of(REMOTE + "-1", REMOTE + "-2", REMOTE + "-4");
-
     /** The time from the cutover request to the kills. With a negative one, the kills precede the request. */
     private static final List<Integer> KILL_DELAYS_MILLIS = List.of(0, 60, 200, -1, 20, 120, 500);
 
@@ -72,7 +69,9 @@ class CutoverIT {
         }
         stable.changeDocuments(5);
         awaitRebuildState(cluster, "ready");
-        List<String> killedNodes = List.of(REMOTE_NODES.get(round % REMOTE_NODES.size()), cluster.findLeader());
+        // The relay that pulls the WAN copy, a gateway, and a node that is only an index node.
+        List<String> remoteNodes = List.of(cluster.findWanRelay(REMOTE), REMOTE + "-2", REMOTE + "-4");
+        List<String> killedNodes = List.of(remoteNodes.get(round % remoteNodes.size()), cluster.findLeader());
         int delayMillis = KILL_DELAYS_MILLIS.get(round % KILL_DELAYS_MILLIS.size());
         if (delayMillis >= 0) {
             requestCutovers(cluster);

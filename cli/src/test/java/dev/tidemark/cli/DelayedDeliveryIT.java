@@ -60,11 +60,11 @@ class DelayedDeliveryIT {
 
     /** Home sends the edit to the paused relay's socket. The cut leaves that relay as the only source of records. */
     @Test
-    void heldBackEditDoesNotResurrectADocumentAfterARestart() throws IOException {
+    void heldBackEditDoesNotResurrectADocumentAfterARestart() throws IOException, InterruptedException {
         cluster.createIndex("held", "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 2}}");
         cluster.execute(HOME, "PUT", "/held/_doc/1", "{\"price\": 1}");
         awaitDocumentVersion(1);
-        String relay = processes.getTopology().listVotingRelays(REMOTE).getFirst();
+        String relay = cluster.moveWanCopyToFirstRelay(REMOTE);
         processes.pauseNode(relay);
         try {
             cluster.execute(HOME, "PUT", "/held/_doc/1", "{\"price\": 2}");

@@ -72,8 +72,8 @@ class NodeFailureIT {
     }
 
     @Test
-    void survivesTheKillOfTheRelayThatPullsTheWanCopy() {
-        restartNode(processes.getTopology().listVotingRelays(REMOTE).getFirst(), false);
+    void survivesTheKillOfTheRelayThatPullsTheWanCopy() throws IOException, InterruptedException {
+        restartNode(cluster.findWanRelay(REMOTE), false);
     }
 
     @Test

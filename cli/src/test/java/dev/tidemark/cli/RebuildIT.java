@@ -52,12 +52,12 @@ class RebuildIT {
 
     /** The chunks in flight wait in the sockets of the paused relay, which forwards them when it resumes. */
     @Test
-    void nextRebuildIgnoresHeldBackChunksOfAnAbortedOne() throws IOException {
+    void nextRebuildIgnoresHeldBackChunksOfAnAbortedOne() throws IOException, InterruptedException {
         ModelIndex index = createIndex("aborted");
+        String relay = cluster.moveWanCopyToFirstRelay(REMOTE);
         index.beginRebuild("{\"source\": \"home\", \"cutover\": \"manual\"}");
         index.awaitRebuildProgress(REMOTE);
-        String relay =
-                cluster.getProcesses().getTopology().listVotingRelays(REMOTE).getFirst();
+
         cluster.getProcesses().pauseNode(relay);
         try {
             assertThat(index.fetchRebuildStatus()

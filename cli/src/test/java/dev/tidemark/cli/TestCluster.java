@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.client.WanRelayLookup;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import java.io.IOException;
@@ -129,6 +130,23 @@ final class TestCluster implements AutoCloseable {
 
     String findLeader() throws IOException {
         return fetchReplicationStatus().required("leader").asString();
+    }
+
+    String findWanRelay(String region) throws IOException, InterruptedException {
+        return WanRelayLookup.awaitWanRelay(
+                getTarget(region), processes.getTopology().listVotingRelays(region), TIMEOUT);
+    }
+
+    /** Makes the first relay of {@code region}, which has no gateway, the one that pulls the WAN copy, and returns it. */
+    String moveWanCopyToFirstRelay(String region) throws IOException, InterruptedException {
+        String firstRelay = processes.getTopology().listVotingRelays(region).getFirst();
+        for (String relay = findWanRelay(region); !relay.equals(firstRelay); relay = findWanRelay(region)) {
+            processes.killNode(relay);
+            WanRelayLookup.awaitWanRelay(getTarget(region), List.of(firstRelay), TIMEOUT);
+            processes.startNode(relay, false);
+            processes.awaitGreen(TIMEOUT);
+        }
+        return firstRelay;
     }
 
     /** Stops the cluster and deletes its data. Fails if a node has crashed at any time. */

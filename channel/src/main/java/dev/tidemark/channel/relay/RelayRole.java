@@ -65,7 +65,7 @@ public final class RelayRole implements AutoCloseable {
         role.closed.thenRun(log::close);
         RelayObserver observer = observerFactory.apply(home, role::getLinkStatus);
         context.loop().execute(() -> role.startFeed(context, log, home, observer));
-        role.registerMetrics(context.metrics());
+        role.registerMetrics(context);
         return role;
     }
 
@@ -92,12 +92,19 @@ public final class RelayRole implements AutoCloseable {
         closed.thenRun(timer::cancel).thenRun(feed::close);
     }
 
-    private void registerMetrics(MeterRegistry metrics) {
+    private void registerMetrics(RoleContext context) {
+        MeterRegistry metrics = context.metrics();
         Gauge.builder("tidemark.relay.received.seq.no", () -> linkStatus.receivedSeqNo())
                 .description("The end of the relay's log")
                 .register(metrics);
         Gauge.builder("tidemark.relay.connected", () -> linkStatus.parentRegion() == null ? 0 : 1)
                 .description("1 while records flow to the relay from home")
+                .register(metrics);
+        Gauge.builder("tidemark.relay.wan.active", () -> {
+                    String parent = linkStatus.parentNode();
+                    return parent == null || context.isInRegion(parent) ? 0 : 1;
+                })
+                .description("1 while the relay's parent is in another region")
                 .register(metrics);
         Gauge.builder("tidemark.relay.history.mismatch", () -> linkStatus.historyMismatch() ? 1 : 0)
                 .description("1 while a reachable source has another history")

@@ -62,6 +62,11 @@ class RelayTreeTest {
         assertThat(EU_RELAYS.stream().map(relay -> channel.getLink(relay).parentNode()))
                 .containsExactlyElementsOf(
                         node.equals("eu-1") ? List.of("eu-2", "home-1", "eu-2") : List.of("home-1", "eu-1", "eu-1"));
+
+        // The relay that has returned must also be able to take the WAN copy over.
+        channel.network.getProcess(node.equals("eu-1") ? "eu-2" : "eu-1").pause();
+        channel.runWrites(Duration.ofMillis(100));
+        channel.waitUntil(() -> shards.stream().allMatch(CheckedShard::isCurrent), Duration.ofMillis(400));
     }
 
     @Test

@@ -155,6 +155,20 @@ class FlowControlTest {
         assertThat(getLagMs()).isLessThan(1_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void boundsBulkLoadThatStartsWhileRegionIsStalled(int previousRate) {
+        regionCapacity = 6_000;
+        runLoad(previousRate, 30);
+        regionCapacity = 0;
+        startBulkLoaders(2, Collections.nCopies(20, createIndexWrite("a", "{}")));
+        runLoad(0, 4);
+        savedCount = 0;
+        runLoad(0, 5);
+
+        assertThat(savedCount / 5).isBetween(190L, Math.max(210, previousRate * 13L / 10));
+    }
+
     @Test
     void recoversSoonAfterRegionHasBeenVerySlow() {
         regionCapacity = 6_000;

@@ -69,7 +69,7 @@ public final class Benchmark {
     }
 
     private Report runPhases() throws IOException, InterruptedException {
-        RunEvents events = new RunEvents(options, context.targets(), context.openHome(), context.log());
+        RunEvents events = new RunEvents(context);
         if (options.processIndex == 0 && !options.skipLoad) {
             createIndex();
         }

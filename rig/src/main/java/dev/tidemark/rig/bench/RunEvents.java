@@ -8,6 +8,7 @@ import dev.tidemark.core.config.Units;
 import dev.tidemark.rig.bench.Checks.Check;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.client.WanRelayLookup;
 import dev.tidemark.rig.local.Endpoints;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.workload.ListingIndex;
@@ -36,16 +37,18 @@ final class RunEvents {
     private final BenchOptions options;
     private final Targets targets;
     private final RestTarget home;
+    private final RestTarget farthest;
     private final Consumer<String> log;
     private final List<Event> events = new ArrayList<>();
     private final Map<String, Double> rebuildSecondsByRegion = new ConcurrentSkipListMap<>();
 
     /** Rejects bad flags, so that they fail the run before the load. */
-    RunEvents(BenchOptions options, Targets targets, RestTarget home, Consumer<String> log) throws IOException {
-        this.options = options;
-        this.targets = targets;
-        this.home = home;
-        this.log = log;
+    RunEvents(BenchContext context) throws IOException {
+        options = context.options();
+        targets = context.targets();
+        home = context.openHome();
+        farthest = context.openRegion(targets.farthest());
+        log = context.log();
         if (options.processIndex != 0) {
             return;
         }
@@ -172,8 +175,7 @@ final class RunEvents {
         LocalCluster cluster = attachCluster();
         String node = switch (target) {
             case "leader" -> awaitLeader();
-            // The first relay of a region pulls its WAN copy.
-            case "relay" -> findNodes(cluster.getEndpoints(), Role.RELAY).getFirst();
+            case "relay" -> awaitWanRelay(cluster.getEndpoints());
             case "index" -> findNodes(cluster.getEndpoints(), Role.INDEX).getLast();
             default -> target;
         };
@@ -182,6 +184,14 @@ final class RunEvents {
         Thread.sleep(options.restartAfter);
         cluster.startNode(node, false);
         log.accept("restarted " + node);
+    }
+
+    /** The home region has no WAN copy, so its first relay is taken. */
+    private String awaitWanRelay(Endpoints endpoints) throws IOException, InterruptedException {
+        List<String> relays = findNodes(endpoints, Role.RELAY);
+        return targets.farthest().equals(targets.home())
+                ? relays.getFirst()
+                : WanRelayLookup.awaitWanRelay(farthest, relays, options.settleTimeout);
     }
 
     private List<String> findNodes(Endpoints endpoints, Role role) {
