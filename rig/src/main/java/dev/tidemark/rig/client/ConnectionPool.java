@@ -122,7 +122,10 @@ final class ConnectionPool {
             return;
         }
         exchange.timer = loop.schedule(exchange::expire, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-        Connection connection = idleConnections.pollLast();
+        // A gateway soon closes a connection that has carried no request, which could race with its first one.
+        Connection oldest = idleConnections.peekFirst();
+        Connection connection =
+                oldest != null && !oldest.used ? idleConnections.pollFirst() : idleConnections.pollLast();
         if (connection != null) {
             connection.writeRequest(exchange);
         } else {
@@ -262,6 +265,7 @@ final class ConnectionPool {
     private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
         private final Channel channel;
         private @Nullable Exchange current;
+        private boolean used;
 
         Connection(Channel channel) {
             this.channel = channel;
@@ -269,6 +273,7 @@ final class ConnectionPool {
 
         void writeRequest(Exchange exchange) {
             current = exchange;
+            used = true;
             exchange.connection = this;
             RestRequest request = exchange.request;
             FullHttpRequest message = new DefaultFullHttpRequest(
@@ -314,10 +319,12 @@ final class ConnectionPool {
         }
 
         void release() {
-            if (queuedExchanges.isEmpty()) {
+            if (!queuedExchanges.isEmpty()) {
+                writeRequest(queuedExchanges.removeFirst());
+            } else if (used) {
                 idleConnections.addLast(this);
             } else {
-                writeRequest(queuedExchanges.removeFirst());
+                idleConnections.addFirst(this);
             }
         }
 
