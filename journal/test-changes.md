@@ -244,3 +244,9 @@ The reader, a model that wrote none of these changes, read the whole diff of the
 | `FilteredReadQueueTest`, `DocumentStoreTest`, `RecoveryTest`, `MemorySegmentTest`, `VerifyIT`, `ReplicatedLogTest`, `BulkExecutorTest`, `ScatterSessionTest` | Stricter: new cases, and the old assertions unchanged. |
 | The rest | New signatures only. |
 | `BenchmarkTest.drivesPlainOpenSearch` (`149278e`) | Stricter. It demanded that no lag is reported, and now 1 to 11 samples in 1 s, since `bench` measures lag there. It is no fault test. It does not check the lag's value, and a sampled create that never appears is dropped after 30 s without a report, which can only favour OpenSearch. |
+
+## A lease that no copy ends
+
+`RecoveryTest.restartsWithABackfillResultThatWasKeptForAPeer` needs the backfill's result to stay on disk beside newer commits.
+It relied on the 30 s lease of the second replica's copy. A copy now ends its lease, so the test takes one for a third
+node, which never does. The restarts and the checks are unchanged.

@@ -3,6 +3,7 @@ package dev.tidemark.index.copy;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.index.copy.CopyProtocol.CommitDescription;
+import dev.tidemark.index.copy.CopyProtocol.CopyEndNotice;
 import dev.tidemark.index.copy.CopyProtocol.CorruptCopyNotice;
 import dev.tidemark.index.copy.CopyProtocol.DescribeCommitRequest;
 import dev.tidemark.index.copy.CopyProtocol.FileChunk;
@@ -40,7 +41,7 @@ public final class CommitCopy {
     public static final int MAX_CHUNK_BYTES = 1 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(CommitCopy.class);
-    private static final int CHUNKS_IN_FLIGHT = 4;
+    private static final int CHUNKS_IN_FLIGHT = 8;
 
     /** At most 40 MB/s, which exceeds the growth of a shard and leaves both nodes their CPU. */
     private static final Duration PREFETCH_CHUNK_INTERVAL = Duration.ofMillis(25);
@@ -70,6 +71,7 @@ public final class CommitCopy {
     private @Nullable Commit source;
 
     private long openingId;
+    private long describedCommitId = -1;
     private long importId = -1;
     private long nextOffset;
     private int chunksInFlight;
@@ -121,6 +123,7 @@ public final class CommitCopy {
         if (!scope.isOpen()) {
             return;
         }
+        endLease();
         Runnable reportFailure = () -> onFinished.accept(Optional.empty());
         long commitId = importId;
         scope.close(() -> {
@@ -169,6 +172,7 @@ public final class CommitCopy {
 
     private void beginTransfer(CommitDescription description, boolean exact) {
         openingId = description.openingId();
+        describedCommitId = description.commit().id();
         List<CommitFile> obsoleteFiles = importedFiles.stream()
                 .filter(file -> !description.files().contains(file))
                 .toList();
@@ -236,7 +240,12 @@ public final class CommitCopy {
         });
     }
 
+    private void endLease() {
+        environment.endpoint().send(peer, Lane.CONTROL, new CopyEndNotice(shard, describedCommitId));
+    }
+
     private void finishImport(ShardState peerState) {
+        endLease();
         long commitId = importId;
         ShardState state = new ShardState(
                 peerState.tick(), peerState.history(), peerState.getSeqNo(), null, peerState.unindexedDocumentError());

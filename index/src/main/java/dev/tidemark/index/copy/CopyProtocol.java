@@ -46,6 +46,9 @@ public final class CopyProtocol {
         }
     }
 
+    /** Tells a peer that the sender needs its commit no longer. If this is lost, the peer waits for a timeout. */
+    public record CopyEndNotice(ShardId shard, long commitId) implements Message {}
+
     /** Tells a peer that a file copied from it was corrupt, so that it verifies its own commit. */
     public record CorruptCopyNotice(ShardId shard) implements Message {}
 }

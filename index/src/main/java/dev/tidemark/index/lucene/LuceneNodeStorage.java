@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.runtime.BulkExecutor;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.store.DiskPressure;
 import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.index.store.ShardStorage;
 import java.io.IOException;
@@ -89,6 +90,11 @@ public final class LuceneNodeStorage implements NodeStorage {
     @Override
     public void deleteShard(ShardId shard) throws IOException {
         IOUtils.rm(path.resolve(shard.toString()));
+    }
+
+    @Override
+    public DiskPressure measureDiskPressure(DiskPressure previous) {
+        return previous.update(path.toFile().getUsableSpace(), path.toFile().getTotalSpace());
     }
 
     /** Makes every block of every open file be verified again before it is next read. */

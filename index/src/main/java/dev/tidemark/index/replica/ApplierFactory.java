@@ -61,7 +61,9 @@ record ApplierFactory(
                         createBackfillEnvironment(), scope, shard, selectSource(progress), writer, progress, empty);
         ChannelClient channel = services.liveDelays()
                 .monitorClient(
-                        services.channel(), () -> (backfill == null || backfill.isPublished()) && isGenerationActive());
+                        services.channel(),
+                        () -> (backfill == null || backfill.isPublished())
+                                && new RegionSnapshot(services.context().node(), viewSupplier.get()).isServed(shard));
         // A catch-up, which needs tombstones, has no serving shard to yield to.
         StepExecutor steps = new StepExecutor(
                 services.context().loop(),
@@ -72,18 +74,6 @@ record ApplierFactory(
         ShardApplier.Environment environment = new ShardApplier.Environment(channel, steps, services.metrics());
         return new ShardApplier(
                 environment, scope, new ShardFilter(shard.indexId(), getRange()), writer, start, backfill, owner);
-    }
-
-    private boolean isGenerationActive() {
-        return viewSupplier
-                .get()
-                .latestCatalog()
-                .findIndex(shard.indexId())
-                .filter(index ->
-                        index.getActiveGeneration(services.context().node().region())
-                                        .number()
-                                == shard.generation())
-                .isPresent();
     }
 
     private Backfill.Environment createBackfillEnvironment() {

@@ -35,6 +35,9 @@ final class CommitKeeper {
             .thenComparing(commit -> commit.state().isExact())
             .thenComparingLong(Commit::id);
 
+    /** Keeps a commit on disk while a peer copies it. */
+    private record Lease(long commitId, long expiryNanos) {}
+
     private final TaskScope scope;
     private final ShardStorage storage;
     private final EventLoop loop;
@@ -47,7 +50,7 @@ final class CommitKeeper {
     private final List<Commit> commits = new ArrayList<>();
 
     private final List<Commit> obsoleteCommits = new ArrayList<>();
-    private final Map<Long, Long> leaseExpiryNanos = new HashMap<>();
+    private final Map<String, Lease> leasesByNode = new HashMap<>();
     private int runningTaskCount;
     private int progressIntervalCount = 1;
     private boolean reachedPoint;
@@ -113,15 +116,19 @@ final class CommitKeeper {
                 .orElse(startSeqNo);
     }
 
-    /** Keeps the commit for a peer's next request. Returns false if it has been deleted. */
-    boolean renewLease(long commitId) {
+    /** Keeps the commit for the next request of {@code peerNode}, in place of any other. Returns false if it has been deleted. */
+    boolean renewLease(String peerNode, long commitId) {
         Predicate<Commit> matchesId = commit -> commit.id() == commitId;
         boolean exists =
                 commits.stream().anyMatch(matchesId) || obsoleteCommits.stream().anyMatch(matchesId);
         if (exists) {
-            leaseExpiryNanos.put(commitId, loop.getNanoTime() + LEASE_DURATION.toNanos());
+            leasesByNode.put(peerNode, new Lease(commitId, loop.getNanoTime() + LEASE_DURATION.toNanos()));
         }
         return exists;
+    }
+
+    void endLease(String peerNode, long commitId) {
+        leasesByNode.computeIfPresent(peerNode, (_, lease) -> lease.commitId() == commitId ? null : lease);
     }
 
     /** Runs a task that reads commits. None is deleted meanwhile. */
@@ -201,14 +208,15 @@ final class CommitKeeper {
         });
     }
 
-    /** Keeps the newest commit, the newest exact one at or before the point, and the exact ones past the point. */
-    void pruneCommits(long pointSeqNo) {
+    /** Keeps the newest commit, the newest exact one at or before the point, and the exact ones past the point. Without {@code keepsLeases}, it keeps no other commit for a peer. */
+    void pruneCommits(long pointSeqNo, boolean keepsLeases) {
         long baseSeqNo = findExactCommit(pointSeqNo).map(Commit::getSeqNo).orElse(0L);
         retireCommits(
                 commit -> commit.state().isExact() ? commit.getSeqNo() < baseSeqNo : !commit.equals(commits.getLast()));
-        leaseExpiryNanos.values().removeIf(expiryNanos -> loop.getNanoTime() - expiryNanos >= 0);
+        leasesByNode.values().removeIf(lease -> !keepsLeases || loop.getNanoTime() - lease.expiryNanos() >= 0);
         for (Commit commit : List.copyOf(obsoleteCommits)) {
-            if (runningTaskCount == 0 && !leaseExpiryNanos.containsKey(commit.id())) {
+            if (runningTaskCount == 0
+                    && leasesByNode.values().stream().noneMatch(lease -> lease.commitId() == commit.id())) {
                 obsoleteCommits.remove(commit);
                 scope.submitAction(executor, () -> storage.deleteCommit(commit.id()), () -> {});
             }

@@ -11,6 +11,7 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.copy.CommitCopy;
 import dev.tidemark.index.copy.CopyProtocol.CommitDescription;
+import dev.tidemark.index.copy.CopyProtocol.CopyEndNotice;
 import dev.tidemark.index.copy.CopyProtocol.CorruptCopyNotice;
 import dev.tidemark.index.copy.CopyProtocol.DescribeCommitRequest;
 import dev.tidemark.index.copy.CopyProtocol.FileChunk;
@@ -45,8 +46,15 @@ final class PeerRequestHandler {
         Endpoint endpoint = services.context().endpoint();
         endpoint.onRequest(BackfillRequest.class, loop, (_, request) -> readChunk(request, MAX_MARK_POLL_COUNT));
         endpoint.onRequest(
-                DescribeCommitRequest.class, loop, (_, request) -> describeCommit(request.shard(), request.exact()));
-        endpoint.onRequest(FileChunkRequest.class, loop, (_, request) -> readFileChunk(request));
+                DescribeCommitRequest.class,
+                loop,
+                (sender, request) -> describeCommit(sender.node(), request.shard(), request.exact()));
+        endpoint.onRequest(FileChunkRequest.class, loop, (sender, request) -> readFileChunk(sender.node(), request));
+        endpoint.onMessage(
+                CopyEndNotice.class,
+                loop,
+                (sender, notice) -> manager.findReplica(notice.shard())
+                        .ifPresent(replica -> replica.getKeeper().endLease(sender.node(), notice.commitId())));
         endpoint.onMessage(CorruptCopyNotice.class, loop, (_, notice) -> manager.scrubReplica(notice.shard()));
     }
 
@@ -86,14 +94,14 @@ final class PeerRequestHandler {
         });
     }
 
-    private CompletableFuture<CommitDescription> describeCommit(ShardId shard, boolean exact) {
+    private CompletableFuture<CommitDescription> describeCommit(String peerNode, ShardId shard, boolean exact) {
         Replica replica = getReplica(shard);
         Commit commit = replica.getKeeper().listCommits().reversed().stream()
                 .filter(candidate -> !exact || candidate.state().isExact())
                 .findFirst()
                 .orElseThrow(() -> ApiException.unavailable(
                         "shard " + shard + " has no " + (exact ? "exact " : "") + "commit yet"));
-        replica.getKeeper().renewLease(commit.id());
+        replica.getKeeper().renewLease(peerNode, commit.id());
         return readReplica(
                 replica,
                 services.executors().disk(),
@@ -101,13 +109,13 @@ final class PeerRequestHandler {
                         replica.getOpeningId(), commit, replica.getStorage().listFiles(commit.id())));
     }
 
-    private CompletableFuture<FileChunk> readFileChunk(FileChunkRequest request) {
+    private CompletableFuture<FileChunk> readFileChunk(String peerNode, FileChunkRequest request) {
         if (request.offset() < 0 || request.length() < 0 || request.length() > CommitCopy.MAX_CHUNK_BYTES) {
             throw ApiException.illegalArgument("invalid offset " + request.offset() + " or length " + request.length());
         }
         Replica replica = getReplica(request.shard());
         if (request.openingId() != replica.getOpeningId()
-                || !replica.getKeeper().renewLease(request.commitId())) {
+                || !replica.getKeeper().renewLease(peerNode, request.commitId())) {
             throw ApiException.unavailable("shard " + request.shard() + " has no commit " + request.commitId());
         }
         return readReplica(

@@ -84,6 +84,16 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
         return listPlacedNodes(shard).contains(node.name());
     }
 
+    /** Returns whether {@code shard} is read at the point, or will be once the point reaches the latest catalog. */
+    boolean isServed(ShardId shard) {
+        return isReadAtPoint(shard)
+                || view.latestCatalog()
+                        .findIndex(shard.indexId())
+                        .filter(index ->
+                                index.getActiveGeneration(node.region()).number() == shard.generation())
+                        .isPresent();
+    }
+
     boolean isReadAtPoint(ShardId shard) {
         return findPointGeneration(shard).isPresent();
     }

@@ -11,6 +11,7 @@ import dev.tidemark.index.apply.StreamPosition;
 import dev.tidemark.index.backfill.Backfill;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.DiskPressure;
 import dev.tidemark.index.store.ShardStorage;
 import java.time.Duration;
 import java.util.List;
@@ -106,6 +107,17 @@ final class Replica {
         return keeper;
     }
 
+    boolean hasOnlyUnfinishedBackfill() {
+        return feed.isRestoring()
+                && feed.getDocumentsDone() > 0
+                && uncommittedExactSeqNos.isEmpty()
+                && keeper.findExactCommit(Long.MAX_VALUE).isEmpty();
+    }
+
+    boolean isCopying() {
+        return feed.isCopying();
+    }
+
     boolean isBackfilling() {
         return feed.findBackfill().isPresent();
     }
@@ -122,7 +134,7 @@ final class Replica {
     }
 
     /** Acts on a new view of the region, and on the time that has passed. */
-    void update(int backfillWindowSize) {
+    void update(RestoreBudget budget) {
         RegionSnapshot region = host.getRegion();
         if (feed.findPosition()
                 .filter(position -> region.conflictsWith(shard, position.history(), position.seqNo()))
@@ -133,11 +145,11 @@ final class Replica {
         if (loaded) {
             long pointSeqNo = region.getPointSeqNo();
             heldTicks.pruneTicks(host.getPointHistory().getRecentSeqNo(), pointSeqNo);
-            keeper.pruneCommits(pointSeqNo);
+            keeper.pruneCommits(pointSeqNo, budget.getDiskPressure() != DiskPressure.CRITICAL);
             // A replica that is being restored pins the old point at once: it must serve it even after a restart.
             keeper.maybeCommitPoint(heldTicks, Math.min(pointSeqNo, getUnreportedSeqNo() - 1), feed.isRestoring());
             keeper.maybeScrub(false);
-            feed.update(backfillWindowSize);
+            feed.update(budget);
             maybeReplayPoint(region);
         }
         publishStatus();

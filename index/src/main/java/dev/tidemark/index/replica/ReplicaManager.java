@@ -9,7 +9,9 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.index.IndexSettings;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.store.DiskPressure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,7 @@ public final class ReplicaManager {
             .thenComparingInt(ShardId::shardNumber));
     private final Map<ShardId, Replica> openReplicas = new ConcurrentHashMap<>();
     private @Nullable RegionSnapshot region;
+    private DiskPressure diskPressure = DiskPressure.NONE;
 
     /** The oldest point in use when the view's reports arrived. They age between polls, while the point moves. */
     private long reportsPointSeqNo;
@@ -197,10 +200,11 @@ public final class ReplicaManager {
         pointHistory.observePoint(current.getPointSeqNo());
         Set<ShardId> placedShards = current.listPlacedShards();
         placedShards.forEach(shard -> slots.computeIfAbsent(shard, _ -> new Slot(now)));
-        long backfillCount =
-                openReplicas.values().stream().filter(Replica::isBackfilling).count();
-        int windowSize = (int) Math.max(1, backfillWindowSize / Math.max(1, backfillCount));
-        for (Map.Entry<ShardId, Slot> entry : List.copyOf(slots.entrySet())) {
+        RestoreBudget budget = new RestoreBudget(openReplicas.values(), backfillWindowSize, updateDiskPressure());
+        List<Map.Entry<ShardId, Slot>> entries = new ArrayList<>(slots.entrySet());
+        // The serving generations take from the budget first.
+        entries.sort(Comparator.comparing(entry -> !current.isServed(entry.getKey())));
+        for (Map.Entry<ShardId, Slot> entry : entries) {
             ShardId shard = entry.getKey();
             Slot slot = entry.getValue();
             if (slot.discarded != null) {
@@ -213,8 +217,41 @@ public final class ReplicaManager {
             } else if (now - slot.neededNanos > CLOSE_DELAY.toNanos() && !current.isAheadOfCatalog(shard)) {
                 retireShard(shard, slot, current.view());
             }
-            findReplica(shard).ifPresent(replica -> replica.update(windowSize));
+            findReplica(shard).ifPresent(replica -> replica.update(budget));
         }
+        if (diskPressure == DiskPressure.CRITICAL && slots.values().stream().allMatch(slot -> slot.discarded == null)) {
+            discardOneBackfill(current);
+        }
+    }
+
+    /** No read point can need a replica that has never been exact, and its backfill starts again when there is space. */
+    private void discardOneBackfill(RegionSnapshot current) {
+        for (Map.Entry<ShardId, Slot> entry : slots.entrySet()) {
+            ShardId shard = entry.getKey();
+            if (!current.isServed(shard)
+                    && findReplica(shard)
+                            .filter(Replica::hasOnlyUnfinishedBackfill)
+                            .isPresent()) {
+                LOG.error(
+                        "Shard {} discards its unfinished backfill, because the disk is almost full. The rebuild needs more space on this node",
+                        shard);
+                entry.getValue().discarded = new CompletableFuture<>();
+                deleteShard(shard, entry.getValue());
+                return;
+            }
+        }
+    }
+
+    private DiskPressure updateDiskPressure() {
+        DiskPressure previous = diskPressure;
+        diskPressure = services.storage().measureDiskPressure(previous);
+        if (previous == DiskPressure.NONE && diskPressure != previous) {
+            LOG.warn(
+                    "The disk of the index directory is nearly full. Rebuilds pause on this node until space is freed");
+        } else if (diskPressure == DiskPressure.NONE && diskPressure != previous) {
+            LOG.info("The disk of the index directory has space again. Rebuilds continue on this node");
+        }
+        return diskPressure;
     }
 
     /**

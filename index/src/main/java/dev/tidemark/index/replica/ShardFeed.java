@@ -9,6 +9,7 @@ import dev.tidemark.index.backfill.Backfill;
 import dev.tidemark.index.copy.CommitCopy;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.DiskPressure;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.transport.RoleContext;
@@ -111,10 +112,12 @@ final class ShardFeed implements ShardApplier.Owner {
     }
 
     /** Revises the plan for a replica that is not exact. */
-    void update(int backfillWindowSize) {
+    void update(RestoreBudget budget) {
         RegionSnapshot region = regionSupplier.get();
-        if (phase instanceof Waiting(long sinceNanos)) {
-            planRestore(region, sinceNanos);
+        if (budget.getDiskPressure() != DiskPressure.NONE && !region.isServed(shard)) {
+            pauseRestore();
+        } else if (phase instanceof Waiting(long sinceNanos)) {
+            planRestore(region, sinceNanos, budget);
         } else if (phase instanceof Copying(CommitCopy copy) && copy.isPrefetching()) {
             revisePrefetch(region, copy);
         } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
@@ -126,7 +129,8 @@ final class ShardFeed implements ShardApplier.Owner {
                 suspendApplier(applier, 0);
                 return;
             }
-            applier.getBackfill().setWindowSize(region.awaitsActiveGeneration(shard) ? 0 : backfillWindowSize);
+            applier.getBackfill()
+                    .setWindowSize(region.awaitsActiveGeneration(shard) ? 0 : budget.getBackfillWindowSize());
             if (keeper.isProgressCommitDue()) {
                 applier.requestProgressSnapshot();
             }
@@ -136,6 +140,11 @@ final class ShardFeed implements ShardApplier.Owner {
     /** Returns whether the stream has stopped at a position that only a relay which is down may have. */
     boolean isAtGap() {
         return phase instanceof Streaming(ShardApplier applier) && applier.isAtGap();
+    }
+
+    /** Returns whether a copy runs at full speed. */
+    boolean isCopying() {
+        return phase instanceof Copying(CommitCopy copy) && !copy.isPrefetching();
     }
 
     boolean isRestoring() {
@@ -218,6 +227,15 @@ final class ShardFeed implements ShardApplier.Owner {
         }
     }
 
+    /** Stops the growth of a replica that is not exact. A backfill keeps what it has copied, and continues as after a gap. */
+    private void pauseRestore() {
+        if (phase instanceof Copying(CommitCopy copy)) {
+            copy.cancelCopy();
+        } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
+            suspendApplier(applier, 0);
+        }
+    }
+
     private void suspendApplier(ShardApplier applier, long gapEndSeqNo) {
         restoring = true;
         // A subscription that began before a record in the writer could end exact at a tick before that record.
@@ -231,7 +249,7 @@ final class ShardFeed implements ShardApplier.Owner {
         phase = new Waiting(context.loop().getNanoTime());
     }
 
-    private void planRestore(RegionSnapshot region, long waitingSinceNanos) {
+    private void planRestore(RegionSnapshot region, long waitingSinceNanos, RestoreBudget budget) {
         if (!region.isRestoredHere(shard)) {
             return;
         }
@@ -239,7 +257,7 @@ final class ShardFeed implements ShardApplier.Owner {
         RecoveryPlanner planner = new RecoveryPlanner(region, shard);
         List<String> sources = listCopySources(planner);
         if (!sources.isEmpty()) {
-            if (now - nextCopyNanos >= 0) {
+            if (now - nextCopyNanos >= 0 && budget.tryBeginCopy(shard)) {
                 startCopy(sources.get(context.random().nextInt(sources.size())), false);
             }
             return;

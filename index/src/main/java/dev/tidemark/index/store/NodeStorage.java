@@ -21,6 +21,11 @@ public interface NodeStorage {
     /** Returns the location of the files of {@code shard}, for error messages. */
     String describeShard(ShardId shard);
 
+    /** Returns the pressure that follows {@code previous}, without blocking. */
+    default DiskPressure measureDiskPressure(DiskPressure previous) {
+        return DiskPressure.NONE;
+    }
+
     /** Deletes all files of {@code shard}, whose storage is closed. Blocks. */
     void deleteShard(ShardId shard) throws IOException;
 }

@@ -11,6 +11,7 @@ import dev.tidemark.index.copy.CopyProtocol.CommitDescription;
 import dev.tidemark.index.copy.CopyProtocol.DescribeCommitRequest;
 import dev.tidemark.index.copy.CopyProtocol.FileChunkRequest;
 import dev.tidemark.index.store.Commit;
+import dev.tidemark.index.store.DiskPressure;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -176,11 +177,33 @@ class RecoveryTest {
         region.awaitConvergence();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"LOW_SPACE", "CRITICAL"})
+    void rebuildYieldsANearlyFullDiskToTheActiveGeneration(DiskPressure pressure) {
+        region.home.beginRebuild(Generation.Source.LOCAL, PLACEMENT, "text");
+        region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 60);
+        region.processes.values().forEach(process -> process.storage().pressure = pressure);
+        region.simulation.runFor(Duration.ofSeconds(1));
+        ReplicaStatus paused = getTargetStatus("a");
+        assertThat(paused.documentsDone() == 0).isEqualTo(pressure == DiskPressure.CRITICAL);
+        long pointSeqNo = region.relay.point.seqNo();
+        region.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(getTargetStatus("a").appliedSeqNo()).isEqualTo(paused.appliedSeqNo());
+        assertThat(getTargetStatus("a").documentsDone()).isEqualTo(paused.documentsDone());
+        assertThat(region.relay.point.seqNo()).isGreaterThan(pointSeqNo);
+        region.processes.values().forEach(process -> process.storage().pressure = DiskPressure.NONE);
+        region.awaitCondition(
+                "cutover", () -> region.home.getIndex().generations().size() == 1);
+        region.awaitConvergence();
+    }
+
     @Test
     void restartsWithABackfillResultThatWasKeptForAPeer() throws IOException {
         region.cutsOver = false;
         region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
         region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+        // This peer never ends its lease.
+        region.callNode("a", new DescribeCommitRequest(getTargetStatus("a").shard(), true));
         region.relay.pointFrozen = true;
         region.awaitCondition("the copy", () -> getTargetStatus("b").exactFromSeqNo() > 0);
         region.relay.pointFrozen = false;

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.store.DiskPressure;
 import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.index.store.ShardStorage;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import org.apache.lucene.store.NoLockFactory;
 final class VolatileStorage implements NodeStorage {
     final Path path;
     volatile boolean full;
+    DiskPressure pressure = DiskPressure.NONE;
 
     /** Whether a write has failed or a file has been damaged, either of which may fail a replica. */
     volatile boolean faulty;
@@ -80,6 +82,11 @@ final class VolatileStorage implements NodeStorage {
         // The simulation is single-threaded, so a merge thread must not call into it. The next write fails instead.
         openedShards.add(storage.openShard(shard, layout, _ -> {}));
         return openedShards.getLast();
+    }
+
+    @Override
+    public DiskPressure measureDiskPressure(DiskPressure previous) {
+        return pressure;
     }
 
     @Override
