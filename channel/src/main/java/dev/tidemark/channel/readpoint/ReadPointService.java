@@ -70,6 +70,7 @@ public final class ReadPointService implements RelayObserver {
     private boolean historyMismatch;
     private boolean timersStarted;
     private boolean proposalScheduled;
+    private boolean exchangedSinceProbe;
     private long lastProposalNanos;
     private long homeReseedSeqNo;
 
@@ -251,6 +252,7 @@ public final class ReadPointService implements RelayObserver {
                 .ifPresent(candidate -> {
                     proposedTick = candidate;
                     timeline.recordTick(Stage.OPENED, candidate);
+                    exchangedSinceProbe = true;
                     runExchange(candidate);
                 });
     }
@@ -287,7 +289,11 @@ public final class ReadPointService implements RelayObserver {
                         homeReachable = false;
                     }
                 }));
-        runExchange(Tick.ZERO);
+        // The exchange of a candidate also renews the point and its lag.
+        if (!exchangedSinceProbe) {
+            runExchange(Tick.ZERO);
+        }
+        exchangedSinceProbe = false;
     }
 
     private void acceptCommitPosition(long probeNanoTime, CommitPosition position) {

@@ -119,9 +119,17 @@ final class FrameSender {
 
     void sendHeartbeatIfDue(long headSeqNo) {
         if (context.loop().getNanoTime() - lastSentNanos
-                >= (isDrained() ? context.loop().scaleTimeout(HEARTBEAT_NANOS) : TAIL_PROBE_NANOS)) {
+                >= (!needsTailProbe() ? context.loop().scaleTimeout(HEARTBEAT_NANOS) : TAIL_PROBE_NANOS)) {
             sendHeartbeat(headSeqNo);
         }
+    }
+
+    /** Inside a region, a tick follows any other frame in time to reveal its loss. */
+    private boolean needsTailProbe() {
+        return !isDrained()
+                && (pacer != null
+                        || unacknowledged.values().stream()
+                                .anyMatch(frame -> frame.batch().tick() != null));
     }
 
     /** Returns false if {@code credit} acknowledges frames of an earlier subscription with the same id. */

@@ -45,6 +45,9 @@ public final class Publisher implements AutoCloseable {
     private static final long PARTIAL_FRAME_INTERVAL_NANOS =
             Duration.ofMillis(25).toNanos();
 
+    /** Smaller batches go to the relays of this region together, which at low write rates saves most of their wake-ups. */
+    private static final long MIN_BURST_BYTES = 24 << 10;
+
     private record Subscription(Address subscriber, Subscribe request, FrameSender sender, LogCursor<?> cursor) {}
 
     private final RoleContext context;
@@ -55,6 +58,7 @@ public final class Publisher implements AutoCloseable {
     private final Counter retransmitCounter;
     private final List<EventLoop.Timer> timers;
     private long lastFlushNanos;
+    private long burstBytes;
     private long bytesThisSecond;
     private long logBytesPerSecond;
 
@@ -96,8 +100,12 @@ public final class Publisher implements AutoCloseable {
         if (batch.hasCatalog()) {
             endConflictingSubscriptions();
         }
+        burstBytes += batch.payload().length;
+        boolean burstDue = batch.tick() != null || burstBytes >= MIN_BURST_BYTES;
+        burstBytes = burstDue ? 0 : burstBytes;
         for (Subscription subscription : subscriptions.values()) {
-            if (batch.tick() != null || subscription.request().filter() == null) {
+            if (batch.tick() != null
+                    || (subscription.request().filter() == null && (burstDue || !isLocalRelay(subscription)))) {
                 sendAvailable(subscription);
             }
         }
@@ -180,6 +188,7 @@ public final class Publisher implements AutoCloseable {
         long nowNanos = context.loop().getNanoTime();
         boolean flushDue = nowNanos - lastFlushNanos >= PARTIAL_FRAME_INTERVAL_NANOS;
         lastFlushNanos = flushDue ? nowNanos : lastFlushNanos;
+        burstBytes = flushDue ? 0 : burstBytes;
         for (Subscription subscription : List.copyOf(subscriptions.values())) {
             long subscriptionId = subscription.request().subscriptionId();
             FrameSender sender = subscription.sender();
@@ -188,13 +197,20 @@ public final class Publisher implements AutoCloseable {
             } else if (subscription.cursor().isAtHole() && sender.isDrained()) {
                 endSubscription(subscription.subscriber(), subscriptionId, EndReason.POSITION_UNAVAILABLE);
             } else {
-                sendAvailable(subscription);
+                if (flushDue || !isLocalRelay(subscription)) {
+                    sendAvailable(subscription);
+                }
                 if (flushDue) {
                     subscription.cursor().flushBuffer(sender);
                 }
                 sender.sendHeartbeatIfDue(log.getHeadSeqNo());
             }
         }
+    }
+
+    private boolean isLocalRelay(Subscription subscription) {
+        return subscription.request().filter() == null
+                && context.isInRegion(subscription.subscriber().node());
     }
 
     private void sendAvailable(Subscription subscription) {

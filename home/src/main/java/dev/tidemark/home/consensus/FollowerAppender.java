@@ -59,6 +59,14 @@ final class FollowerAppender extends GrpcLogAppender {
         return Math.min(super.getWaitTimeMs(), MAX_WAIT_MILLIS);
     }
 
+    /** Ratis signals after every reply and commit too. Whatever else is due is found within {@link #MAX_WAIT_MILLIS}. */
+    @Override
+    public void notifyLogAppender() {
+        if (!isRunning() || shouldSendAppendEntries()) {
+            super.notifyLogAppender();
+        }
+    }
+
     /** Ratis never lowers a match index, so it would not repair a follower that returned with a shorter log. */
     @Override
     protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
