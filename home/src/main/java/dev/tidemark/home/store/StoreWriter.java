@@ -46,7 +46,7 @@ public final class StoreWriter implements AutoCloseable {
     public StoreWriter(DocumentStore store) {
         this.store = store;
         loop.schedulePeriodically(MAINTENANCE_INTERVAL, () -> runIfUsable(this::maintainDurablePosition));
-        loop.schedulePeriodically(MAINTENANCE_INTERVAL, () -> runIfUsable(store::warmRowCache));
+        loop.schedulePeriodically(MAINTENANCE_INTERVAL, this::maybeWarmRowCache);
     }
 
     /** Queues {@code update}, and blocks while the queue is full. */
@@ -113,6 +113,13 @@ public final class StoreWriter implements AutoCloseable {
             loop.execute(() -> runIfUsable(store::startFlush));
         }
         store.refreshDurablePosition();
+    }
+
+    /** A node that is catching up needs the whole thread for its updates. */
+    private void maybeWarmRowCache() {
+        if (MAX_QUEUED_BYTES - queueCapacity.availablePermits() < 3 * FULL_GROUP_BYTES) {
+            runIfUsable(store::warmRowCache);
+        }
     }
 
     private static void runIfUsable(Runnable operation) {
