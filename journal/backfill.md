@@ -96,3 +96,5 @@ A hash that has not been requested yet will be read at a later mark, so its live
 observation 1 above for puts: a chunk's put is applied unless the id is among the recent ones. On average it halves the live
 work. Skipping deletes too would be wrong, and the model shows it (`NO_EARLY_DELETES`): after a restart a pending range can
 hold documents, and a local chunk has no tombstone for them. Progress commits also back off from 5 to 30 s.
+
+Later changes to indexing, commits and the second copy are in [rebuild-speed.md](rebuild-speed.md).
