@@ -95,6 +95,14 @@ class SearchResultsTest {
         REPLICAS.forEach(SearchFixture::close);
     }
 
+    private static List<String> listExpectedIds(Filter filter, Order order) {
+        return ITEMS.values().stream()
+                .filter(filter.predicate())
+                .sorted(order.comparator().thenComparing(INDEX_ORDER))
+                .map(Item::id)
+                .toList();
+    }
+
     private static List<String> listIds(JsonNode response) {
         return response.required("hits")
                 .required("hits")
@@ -107,11 +115,7 @@ class SearchResultsTest {
     void returnsTheSamePagesAndTotalsFromEveryReplica() {
         for (Filter filter : FILTERS) {
             for (Order order : ORDERS) {
-                List<String> expected = ITEMS.values().stream()
-                        .filter(filter.predicate())
-                        .sorted(order.comparator().thenComparing(INDEX_ORDER))
-                        .map(Item::id)
-                        .toList();
+                List<String> expected = listExpectedIds(filter, order);
                 for (int from : List.of(0, 300)) {
                     for (int limit : List.of(0, 10_000, expected.size() - 1, expected.size())) {
                         String body = "{'query': %s, 'sort': %s, 'from': %d, 'size': 24, 'track_total_hits': %d}"
@@ -132,6 +136,28 @@ class SearchResultsTest {
         }
         // The hits of the filter on one shard exceed that node's expected share.
         assertThat(REPLICAS.getLast().exhaustiveRequestCount).hasPositiveValue();
+    }
+
+    @Test
+    void continuesAfterAnyHitInEveryOrder() {
+        for (Filter filter : FILTERS.subList(0, 4)) {
+            for (Order order : ORDERS.subList(1, ORDERS.size())) {
+                List<String> expected = listExpectedIds(filter, order);
+                String sort = order.json().replaceFirst("]$", ", {'created': 'desc'}, '_doc']");
+                String prefix = "{'query': %s, 'sort': %s, 'track_total_hits': 100, ".formatted(filter.json(), sort);
+                for (int position : List.of(0, 300, Math.min(3000, expected.size() - 10))) {
+                    JsonNode searchAfter = REPLICAS.getFirst()
+                            .executeSearch(prefix + "'size': 1, 'from': " + position + "}")
+                            .at("/hits/hits/0/sort");
+                    String body = prefix + "'size': 24, 'search_after': " + searchAfter + "}";
+                    for (SearchFixture replica : REPLICAS) {
+                        assertThat(listIds(replica.executeSearch(body)))
+                                .as(body)
+                                .isEqualTo(expected.subList(position + 1, Math.min(position + 25, expected.size())));
+                    }
+                }
+            }
+        }
     }
 
     @Test

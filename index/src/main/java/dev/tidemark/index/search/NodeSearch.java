@@ -133,16 +133,14 @@ final class NodeSearch {
         if (conjunction == null || selector == null) {
             return false;
         }
-        if (conjunction.matchesAll()) {
-            boolean stopsEarly = aggregations == null && selector.followsIndexSort();
-            if (stopsEarly) {
-                new MatchAllSearch(segments, selector, conjunction.getConstantScore()).collectMatches(hits);
-            }
-            return stopsEarly;
-        }
+        
         String sortField = schema.getSortKeys().isEmpty()
                 ? ""
                 : schema.getSortKeys().getFirst().field().getName();
+        if (conjunction.matchesAll()) {
+            return aggregations == null
+                    && new MatchAllSearch(segments, selector, conjunction.getConstantScore()).tryCollectMatches(hits, sortField);
+        }
         return new ConjunctionSearch(segments, conjunction, hits, selector, aggregations, deadline)
                 .tryCollectMatches(sortField);
     }

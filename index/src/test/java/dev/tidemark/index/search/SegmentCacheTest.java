@@ -271,15 +271,26 @@ class SegmentCacheTest {
 
     /** Returns a body with a placeholder for the prohibited clauses. */
     private String createSearch() {
-        return "{'query': {'bool': {'must': [%s], 'filter': [%s], 'must_not': [%%s]}}, 'sort': %s, 'from': %d, 'size': %d, 'track_total_hits': %s, 'aggs': %s}"
+        return "{'query': {'bool': {'must': [%s], 'filter': [%s], 'must_not': [%%s]}}, %s, 'size': %d, 'track_total_hits': %s, 'aggs': %s}"
                 .formatted(
                         createClauses(random.nextInt(3)),
                         createClauses(1 + random.nextInt(2)),
-                        pickElement(SORTS),
-                        random.nextInt(8) == 0 ? 300 : 0,
+                        createPage(),
                         pickElement(List.of(0, 1, 24, 24)),
                         pickElement(List.of("true", "false", "100", "10000")),
                         pickElement(AGGREGATIONS));
+    }
+
+    private String createPage() {
+        if (random.nextInt(5) > 0) {
+            return "'sort': %s, 'from': %d".formatted(pickElement(SORTS), random.nextInt(8) == 0 ? 300 : 0);
+        }
+        String order = pickElement(List.of("asc", "desc"));
+        return pickElement(List.of(
+                "'sort': [{'created': '%s'}, '_doc'], 'search_after': [%d, %d]"
+                        .formatted(order, 10_000 + random.nextInt(2000), random.nextInt(seqNo)),
+                "'sort': [{'price': '%s'}], 'search_after': [%d]".formatted(order, random.nextInt(100)),
+                "'sort': ['_score', '_doc'], 'search_after': [%d, %d]".formatted(random.nextInt(4), random.nextInt(seqNo))));
     }
 
     private String createClauses(int clauseCount) {

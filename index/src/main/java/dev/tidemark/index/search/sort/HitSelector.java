@@ -31,6 +31,10 @@ public final class HitSelector {
     private final SortColumn keyColumn;
 
     private final boolean keyIsScore;
+    /** The key of {@code search_after}, if there is one. Only the collector can tell which of its ties follow it. */
+    private final long afterKey;
+
+    private final boolean hasAfterKey;
     private final LongHeap bestKeys;
     private final List<SegmentSelector> pendingSegments = new ArrayList<>();
     private long[] pendingKeys = new long[256];
@@ -50,6 +54,9 @@ public final class HitSelector {
         boolean skipsScore = constantScore != null && order.isScoreFirst() && !(order.columns[1] instanceof TermColumn);
         keyColumn = order.columns[skipsScore ? 1 : 0];
         keyIsScore = order.isScoreFirst() && !skipsScore;
+        Object[] searchAfter = order.searchAfter;
+        hasAfterKey = searchAfter != null;
+        afterKey = searchAfter == null ? Long.MAX_VALUE : encodeKey((Long) searchAfter[0]);
         bestKeys = new LongHeap(Math.max(1, capacity));
     }
 
@@ -67,16 +74,35 @@ public final class HitSelector {
         return new SegmentSelector(segment, segmentIndex);
     }
 
+    /** Returns whether {@link #createBlockFilter} can skip most of the documents of {@code segment}. */
+    public boolean canSkipBlocks(CachedSegment segment) throws IOException {
+        return listBlockExtremes(segment, true).length > 0;
+    }
+
+    public boolean isKeyField(String fieldName) {
+        return keyColumn instanceof SortColumn.Numeric column && column.field().getName().equals(fieldName);
+    }
+
     /** Returns a test of whether a {@linkplain CachedSegment#listBlockExtremes block} can still have one of the best hits. */
     public IntPredicate createBlockFilter(CachedSegment segment) throws IOException {
-        long[] bestValues = switch (keyColumn) {
-            case SortColumn.Numeric column ->
-                segment.listBlockExtremes(column.field().getName(), column.descending());
-            case SortColumn.SeqNo column ->
-                segment.listBlockExtremes(StoredDocuments.SEQ_NO_FIELD, column.descending());
+        long[] bestValues = listBlockExtremes(segment, true);
+        IntPredicate afterFilter = createAfterFilter(segment);
+        return block -> block >= bestValues.length || (encodeKey(bestValues[block]) >= threshold && afterFilter.test(block));
+    }
+
+    /** Returns a test of whether a block can have a document that follows {@code search_after}. */
+    public IntPredicate createAfterFilter(CachedSegment segment) throws IOException {
+        long[] worstValues = hasAfterKey ? listBlockExtremes(segment, false) : new long[0];
+        return block -> block >= worstValues.length || encodeKey(worstValues[block]) <= afterKey;
+    }
+
+    private long[] listBlockExtremes(CachedSegment segment, boolean best) throws IOException {
+        boolean maxima = keyColumn.descending() == best;
+        return switch (keyColumn) {
+            case SortColumn.Numeric column -> segment.listBlockExtremes(column.field().getName(), maxima);
+            case SortColumn.SeqNo _ -> segment.listBlockExtremes(StoredDocuments.SEQ_NO_FIELD, maxima);
             default -> new long[0];
         };
-        return block -> block >= bestValues.length || encodeKey(bestValues[block]) >= threshold;
     }
 
     private long encodeKey(long value) {
@@ -174,6 +200,9 @@ public final class HitSelector {
         }
 
         private void addCandidate(int docId, long key) {
+            if (key > afterKey) {
+                return;
+            }
             if (pendingStart == pendingEnd) {
                 pendingStart = pendingCount;
                 pendingSegments.add(this);
@@ -185,6 +214,9 @@ public final class HitSelector {
             pendingKeys[pendingCount] = key;
             pendingDocIds[pendingCount] = docId;
             pendingEnd = ++pendingCount;
+            if (hasAfterKey && key == afterKey) {
+                return;
+            }
             addedCount++;
             bestKeys.insertWithOverflow(key);
             if (bestKeys.size() == capacity && bestKeys.top() > threshold) {

@@ -1,5 +1,9 @@
 package dev.tidemark.index.search.sort;
 
+import org.apache.lucene.document.LongField;
+import org.apache.lucene.search.Query;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.mapping.GeoPoint;
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
@@ -141,6 +145,17 @@ public sealed interface SortColumn
                 return docId -> singleValues.advanceExact(docId) ? singleValues.longValue() : missingValue;
             }
             return docId -> values.advanceExact(docId) ? selectValue(values) : missingValue;
+        }
+
+        /** Returns a filter for at least the documents with a sort value within the bounds, if the field has points. */
+        @Nullable
+        Query createRangeFilter(@Nullable Long lowest, @Nullable Long highest) {
+            return field.isIndexed() && field.getType() != NumericType.BOOLEAN && (mode == Mode.MIN || mode == Mode.MAX)
+                    ? LongField.newRangeQuery(
+                            field.getName(),
+                            Objects.requireNonNullElse(lowest, Long.MIN_VALUE),
+                            Objects.requireNonNullElse(highest, Long.MAX_VALUE))
+                    : null;
         }
 
         private long selectValue(SortedNumericDocValues values) throws IOException {

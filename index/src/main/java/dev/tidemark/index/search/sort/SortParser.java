@@ -79,7 +79,7 @@ public final class SortParser {
         SortColumn column = switch (name) {
             case "_score" -> new SortColumn.Score(descending);
             case "_doc", StoredDocuments.SEQ_NO_FIELD -> new SortColumn.SeqNo(descending);
-            case StoredDocuments.ID_FIELD -> new TermColumn(name, descending, false, TermColumn.MISSING_HIGHEST);
+            case StoredDocuments.ID_FIELD -> new TermColumn(name, false, descending, false, TermColumn.MISSING_HIGHEST);
             case "_geo_distance" -> parseDistanceColumn(options, descending);
             default -> parseFieldColumn(name, options, descending);
         };
@@ -113,7 +113,7 @@ public final class SortParser {
                     400, "query_shard_exception", "sort [mode] of keyword field [" + name + "] must be min or max");
         }
         return customMissing
-                ? new TermColumn(name, descending, mode == Mode.MAX, TermColumn.encodeTerm(new BytesRef(missing)))
+                ? new TermColumn(name, ((TermColumn) column).indexed(), descending, mode == Mode.MAX, TermColumn.encodeTerm(new BytesRef(missing)))
                 : column;
     }
 
@@ -125,8 +125,7 @@ public final class SortParser {
                     key.selectMaximum() ? Mode.MAX : Mode.MIN,
                     numeric.getType().getMissingValue(key.missingHighest()));
         }
-        return new TermColumn(
-                key.field().getName(),
+        return new TermColumn(key.field().getName(), key.field().isIndexed(),
                 key.descending(),
                 key.selectMaximum(),
                 key.missingHighest() ? TermColumn.MISSING_HIGHEST : TermColumn.MISSING_LOWEST);

@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.sort;
 
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermRangeQuery;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
@@ -16,11 +18,14 @@ import tools.jackson.databind.JsonNode;
  * A sort by a keyword field or by {@code _id}. A value is a marker byte that orders missing values, followed, if the
  * value is present, by its UTF-8 bytes.
  */
-record TermColumn(String fieldName, boolean descending, boolean selectMaximum, BytesRef missingValue)
+record TermColumn(String fieldName, boolean indexed, boolean descending, boolean selectMaximum, BytesRef missingValue)
         implements SortColumn {
     static final BytesRef MISSING_LOWEST = new BytesRef(new byte[] {0});
     static final BytesRef MISSING_HIGHEST = new BytesRef(new byte[] {2});
     private static final byte PRESENT = 1;
+
+    /** The automaton of a range has states for each byte of its bounds. */
+    private static final int MAX_BOUND_BYTES = 256;
 
     static BytesRef encodeTerm(BytesRef term) {
         byte[] value = new byte[term.length + 1];
@@ -43,6 +48,21 @@ record TermColumn(String fieldName, boolean descending, boolean selectMaximum, B
                         DocValues.getSortedSet(segment.getReader(), fieldName),
                         selectMaximum ? SortedSetSelector.Type.MAX : SortedSetSelector.Type.MIN),
                 missingValue);
+    }
+
+    /** Returns a filter for at least the documents with a term within the bounds, if the field has postings. */
+    @Nullable
+    Query createRangeFilter(@Nullable BytesRef lowest, @Nullable BytesRef highest) {
+        BytesRef lowestTerm = convertBound(lowest);
+        BytesRef highestTerm = convertBound(highest);
+        return indexed && (lowest == null) == (lowestTerm == null) && (highest == null) == (highestTerm == null)
+                ? new TermRangeQuery(fieldName, lowestTerm, highestTerm, true, true)
+                : null;
+    }
+
+    /** Returns null for a missing or a long value. */
+    private static @Nullable BytesRef convertBound(@Nullable BytesRef value) {
+        return value == null || value.bytes[0] != PRESENT || value.length > MAX_BOUND_BYTES ? null : decodeTerm(value);
     }
 
     @Override

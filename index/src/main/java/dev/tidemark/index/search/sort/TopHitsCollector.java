@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.sort;
 
+import org.apache.lucene.util.BytesRef;
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * what the earlier ones found. Nothing is pruned until the count is over its limit. Not thread-safe.
  */
 public final class TopHitsCollector {
+    /** A filter on a keyword visits every term in its range, so that range must be a small share of the terms. */
+    private static final long MIN_HITS_PER_KEPT_TERM = 64;
+
     static final Scorable NO_SCORER = new Scorable() {
         @Override
         public float score() {
@@ -82,8 +86,8 @@ public final class TopHitsCollector {
 
     /** Returns a selector of this collector's candidates, or null if every match needs more than its first sort value. */
     public @Nullable HitSelector createSelector(@Nullable Float constantScore) {
-        boolean supported = order.searchAfter == null
-                && (order.isScoreFirst() || !needsScores)
+        boolean supported = (order.searchAfter == null || constantScore == null || !order.isScoreFirst())
+&& (order.isScoreFirst() || !needsScores)
                 && !(order.columns[0] instanceof TermColumn);
         return supported ? new HitSelector(this, order, capacity, constantScore) : null;
     }
@@ -126,26 +130,27 @@ public final class TopHitsCollector {
         return capacity > 0 && (bottom == null || compareBestValues(bestValue, bottom.values()[0]) <= 0);
     }
 
-    /** Returns a filter that every document that can still be among the best hits matches, if points can provide one. */
+    /** Returns a filter that every document that can still be among the best hits matches, if the index can provide one. */
     public @Nullable Query createCompetitiveFilter() {
-        if (bottom == null
-                || needsScores
-                || !isCountComplete()
-                || !(order.columns[0] instanceof SortColumn.Numeric column)) {
+        if (bottom == null || needsScores || !isCountComplete()) {
             return null;
         }
-        NumericMapping field = column.field();
-        long bottomValue = (Long) bottom.values()[0];
-        boolean selectsStoredValue = column.mode() == SortColumn.Mode.MIN || column.mode() == SortColumn.Mode.MAX;
-        if (!field.isIndexed()
-                || field.getType() == NumericType.BOOLEAN
-                || !selectsStoredValue
-                || order.compareValue(0, column.missingValue(), bottomValue) <= 0) {
-            return null;
-        }
-        return column.descending()
-                ? LongField.newRangeQuery(field.getName(), bottomValue, Long.MAX_VALUE)
-                : LongField.newRangeQuery(field.getName(), Long.MIN_VALUE, bottomValue);
+        Object worst = bottom.values()[0];
+        Object best = order.searchAfter == null ? null : order.searchAfter[0];
+        Object lowest = order.columns[0].descending() ? worst : best;
+        Object highest = order.columns[0].descending() ? best : worst;
+        return switch (order.columns[0]) {
+            case SortColumn.Numeric column
+            when !isBetween(column.missingValue(), best, worst) -> column.createRangeFilter((Long) lowest, (Long) highest);
+            case TermColumn column
+            when !isBetween(column.missingValue(), best, worst) && hitCount >= MIN_HITS_PER_KEPT_TERM * capacity ->
+                column.createRangeFilter((BytesRef) lowest, (BytesRef) highest);
+            default -> null;
+        };
+    }
+
+    private boolean isBetween(Object value, @Nullable Object best, Object worst) {
+        return order.compareValue(0, value, worst) <= 0 && (best == null || order.compareValue(0, value, best) >= 0);
     }
 
     /** Returns the collector of one segment; it only counts unless the segment is {@code competitive}. */
