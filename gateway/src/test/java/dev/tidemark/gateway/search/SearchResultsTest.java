@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.SegmentReader;
@@ -26,14 +27,15 @@ class SearchResultsTest {
     private static final int SHARD_COUNT = 3;
     private static final String DEFINITION = """
             {'settings': {'number_of_shards': 3, 'sort.field': 'created', 'sort.order': 'desc'},
-             'mappings': {'properties': {'title': {'type': 'text'}, 'brand': {'type': 'keyword'},
+             'mappings': {'properties': {'title': {'type': 'text'}, 'brand': {'type': 'keyword'}, 'seller': {'type': 'keyword'},
                'price': {'type': 'double'}, 'created': {'type': 'date'}, 'shard': {'type': 'integer'}}}}""";
     private static final Comparator<Item> INDEX_ORDER =
             Comparator.comparingLong(Item::created).reversed().thenComparingLong(Item::seqNo);
     private static final Map<String, Item> ITEMS = new HashMap<>();
     private static final List<SearchFixture> REPLICAS = new ArrayList<>();
 
-    record Item(String id, long seqNo, String title, String brand, Double price, long created, int shard) {}
+    record Item(
+            String id, long seqNo, String title, String brand, Double price, long created, int shard, String seller) {}
 
     private record Filter(String json, Predicate<Item> predicate) {}
 
@@ -78,7 +80,9 @@ class SearchResultsTest {
                     "b" + random.nextInt(1 + random.nextInt(900)),
                     random.nextInt(50) == 0 ? null : random.nextInt(5000) / 4.0,
                     10_000 + random.nextInt(500),
-                    HashRange.findShard(HashRange.hashId(id), SHARD_COUNT));
+                    HashRange.findShard(HashRange.hashId(id), SHARD_COUNT),
+                    // A term this long gets no number, so segments count it by ordinal.
+                    "s".repeat(64) + Math.floorMod(HashRange.hashId("seller" + seqNo), 30_000));
             ITEMS.put(id, item);
             puts.add(new Put(seqNo, 1, id, 1, Json.MAPPER.writeValueAsBytes(item)));
         }
@@ -199,29 +203,41 @@ class SearchResultsTest {
 
     @Test
     void countsTermsExactlyWhenNodesDisagreeOnTheTopTerms() {
-        // Creation dates are uniform, so the nodes' top lists have little in common.
-        List<String> expected = ITEMS.values().stream()
-                .collect(Collectors.groupingBy(Item::created, Collectors.counting()))
-                .entrySet()
-                .stream()
-                .sorted(Map.Entry.<Long, Long>comparingByValue().reversed().thenComparing(Map.Entry.comparingByKey()))
-                .limit(10)
-                .map(Object::toString)
-                .toList();
+        // Both fields are uniform, so the nodes' top lists have little in common.
+        assertTermCounts(FILTERS.getFirst(), "created", Item::created, 10);
+        for (Filter filter : FILTERS) {
+            assertTermCounts(filter, "seller", Item::seller, 10);
+            assertTermCounts(filter, "seller", Item::seller, 3000);
+        }
+    }
+
+    private static <K extends Comparable<K>> void assertTermCounts(
+            Filter filter, String field, Function<Item, K> key, int size) {
+        List<Item> matches = ITEMS.values().stream().filter(filter.predicate()).toList();
+        List<String> expected =
+                matches.stream().collect(Collectors.groupingBy(key, Collectors.counting())).entrySet().stream()
+                        .sorted(Map.Entry.<K, Long>comparingByValue()
+                                .reversed()
+                                .thenComparing(Map.Entry.comparingByKey()))
+                        .limit(size)
+                        .map(Object::toString)
+                        .toList();
         for (SearchFixture replica : REPLICAS) {
-            JsonNode terms = replica.executeSearch("{'size': 0, 'aggs': {'dates': {'terms': {'field': 'created'}}}}")
-                    .at("/aggregations/dates");
+            JsonNode terms = replica.executeSearch(
+                            "{'query': %s, 'size': 0, 'aggs': {'a': {'terms': {'field': '%s', 'size': %d}}}}"
+                                    .formatted(filter.json(), field, size))
+                    .at("/aggregations/a");
 
             assertThat(terms.get("buckets")
                             .valueStream()
-                            .map(bucket -> bucket.get("key") + "=" + bucket.get("doc_count")))
+                            .map(bucket -> bucket.get("key").asString() + "=" + bucket.get("doc_count")))
                     .isEqualTo(expected);
             assertThat(terms.get("sum_other_doc_count").asInt()
                             + terms.get("buckets")
                                     .valueStream()
                                     .mapToInt(bucket -> bucket.get("doc_count").asInt())
                                     .sum())
-                    .isEqualTo(ITEMS.size());
+                    .isEqualTo(matches.size());
         }
     }
 }

@@ -168,6 +168,9 @@ final class ConjunctionSearch {
                 selectCandidates(segmentIndex, candidates, count);
             }
         }
+        if (buckets != null) {
+            buckets.finish();
+        }
     }
 
     private TermCursor[] sortByDocFreq(int segmentIndex) {

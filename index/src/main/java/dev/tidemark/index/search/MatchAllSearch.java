@@ -16,7 +16,7 @@ final class MatchAllSearch {
 
     private static final double MIN_SKIPPABLE_RATIO = 0.95;
 
-private final List<Segment> segments;
+    private final List<Segment> segments;
     private final HitSelector selector;
     private final int[] docIds = new int[BLOCK_SIZE];
     private final double[] scores = new double[BLOCK_SIZE];
@@ -66,7 +66,9 @@ private final List<Segment> segments;
     private void collectSegment(CachedSegment segment, int segmentIndex) throws IOException {
         int blockCount = Math.ceilDiv(segment.getReader().maxDoc(), BLOCK_SIZE);
         HitSelector.SegmentSelector candidates = selector.openSegment(segment, segmentIndex);
-        if ((segment.isSorted() && selector.followsIndexSort()) || !candidates.isCompetitive() || !selector.canSkipBlocks(segment)) {
+        if ((segment.isSorted() && selector.followsIndexSort())
+                || !candidates.isCompetitive()
+                || !selector.canSkipBlocks(segment)) {
             IntPredicate followingBlocks = selector.createAfterFilter(segment);
             for (int block = 0; block < blockCount && candidates.isCompetitive(); block++) {
                 if (followingBlocks.test(block)) {

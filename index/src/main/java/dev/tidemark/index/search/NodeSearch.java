@@ -133,13 +133,14 @@ final class NodeSearch {
         if (conjunction == null || selector == null) {
             return false;
         }
-        
+
         String sortField = schema.getSortKeys().isEmpty()
                 ? ""
                 : schema.getSortKeys().getFirst().field().getName();
         if (conjunction.matchesAll()) {
             return aggregations == null
-                    && new MatchAllSearch(segments, selector, conjunction.getConstantScore()).tryCollectMatches(hits, sortField);
+                    && new MatchAllSearch(segments, selector, conjunction.getConstantScore())
+                            .tryCollectMatches(hits, sortField);
         }
         return new ConjunctionSearch(segments, conjunction, hits, selector, aggregations, deadline)
                 .tryCollectMatches(sortField);
@@ -149,10 +150,11 @@ final class NodeSearch {
     private void collectAggregations(Query query, AggregationCollector aggregations) {
         Weights weights = new Weights(query, ScoreMode.COMPLETE_NO_SCORES);
         for (Segment segment : segments) {
-            segment.runRead(() -> segment.collectMatches(
-                    weights.getWeight(segment),
-                    aggregations.createLeafCollector(segment.data(), deadline::throwIfExpired),
-                    deadline));
+            segment.runRead(() -> {
+                LeafCollector collector = aggregations.createLeafCollector(segment.data(), deadline::throwIfExpired);
+                segment.collectMatches(weights.getWeight(segment), collector, deadline);
+                collector.finish();
+            });
         }
     }
 

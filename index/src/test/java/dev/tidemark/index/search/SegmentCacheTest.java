@@ -290,7 +290,8 @@ class SegmentCacheTest {
                 "'sort': [{'created': '%s'}, '_doc'], 'search_after': [%d, %d]"
                         .formatted(order, 10_000 + random.nextInt(2000), random.nextInt(seqNo)),
                 "'sort': [{'price': '%s'}], 'search_after': [%d]".formatted(order, random.nextInt(100)),
-                "'sort': ['_score', '_doc'], 'search_after': [%d, %d]".formatted(random.nextInt(4), random.nextInt(seqNo))));
+                "'sort': ['_score', '_doc'], 'search_after': [%d, %d]"
+                        .formatted(random.nextInt(4), random.nextInt(seqNo))));
     }
 
     private String createClauses(int clauseCount) {

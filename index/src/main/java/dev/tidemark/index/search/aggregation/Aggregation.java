@@ -22,6 +22,9 @@ public abstract sealed class Aggregation permits MetricAggregation, BucketAggreg
                 collectDocument(docIds[i], accumulator);
             }
         }
+
+        /** Follows the segment's last document, for a top-level aggregation only. */
+        default void finishSegment(Accumulator accumulator) throws IOException {}
     }
 
     /** Returns the prefix of the result's name under {@code typed_keys}. */

@@ -57,6 +57,14 @@ public final class AggregationCollector {
             deadlineCheck.run();
         }
 
+        /** Must follow the last match. */
+        @Override
+        public void finish() throws IOException {
+            if (collector != null) {
+                collector.finishSegment(root);
+            }
+        }
+
         /** Opens the collector at the first match, which most small segments do not have. */
         private SubAggregations.BucketCollector getCollector() throws IOException {
             if (collector == null) {

@@ -53,7 +53,7 @@ public final class AggregationParser {
         String type = definition.getOnlyUnreadKey("aggregation type");
         JsonObjectReader parameters = new JsonObjectReader(definition.getNode(type), type, "x_content_parse_exception");
         Aggregation aggregation = switch (type) {
-            case "terms" -> parseTerms(name, parameters, children);
+            case "terms" -> parseTerms(name, parameters, children, depth == 0);
             case "range" -> new RangeAggregation(name, parameters, parseNumericValues(parameters), children);
             case "histogram" -> new HistogramAggregation(name, parameters, parseNumericValues(parameters), children);
             case "stats", "min", "max", "avg", "sum" -> {
@@ -71,10 +71,12 @@ public final class AggregationParser {
         return aggregation;
     }
 
-    private Aggregation parseTerms(String name, JsonObjectReader parameters, List<Aggregation> children) {
+    private Aggregation parseTerms(
+            String name, JsonObjectReader parameters, List<Aggregation> children, boolean topLevel) {
         FieldMapping field = schema.resolveField(parameters.getString("field"));
         boolean keyword = field == null || (field instanceof KeywordMapping && field.hasDocValues());
-        return new TermsAggregation(name, parameters, keyword ? null : parseNumericValues(parameters), children);
+        return new TermsAggregation(
+                name, parameters, keyword ? null : parseNumericValues(parameters), children, topLevel);
     }
 
     private NumericValues parseNumericValues(JsonObjectReader parameters) {

@@ -50,7 +50,8 @@ abstract sealed class BucketAggregation extends Aggregation
                 null,
                 exportBuckets(((Accumulator.Buckets) accumulator).buckets.entrySet(), complete, exhaustive),
                 0,
-                0);
+                0,
+                null);
     }
 
     final List<PartialAggregate.Bucket> exportBuckets(

@@ -42,7 +42,11 @@ final class MetricAggregation extends Aggregation {
     PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive) {
         DoubleSummaryStatistics values = ((Accumulator.Metric) accumulator).statistics();
         return new PartialAggregate(
-                new Statistics(values.getCount(), values.getSum(), values.getMin(), values.getMax()), List.of(), 0, 0);
+                new Statistics(values.getCount(), values.getSum(), values.getMin(), values.getMax()),
+                List.of(),
+                0,
+                0,
+                null);
     }
 
     /** Returns {@code metric}, one of {@link #METRICS} or {@code count}. Without values, min and max are infinite and avg is NaN. */

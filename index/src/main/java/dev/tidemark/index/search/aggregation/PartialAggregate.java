@@ -8,9 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param omittedDocCount the documents in the buckets that the node omitted
  * @param maxOmittedCount an upper bound on the count of an omitted bucket that could be in the merged result
+ * @param termRun all of the node's terms, instead of {@code buckets}, if they are many
  */
 public record PartialAggregate(
-        @Nullable Statistics statistics, List<Bucket> buckets, long omittedDocCount, long maxOmittedCount) {
+        @Nullable Statistics statistics,
+        List<Bucket> buckets,
+        long omittedDocCount,
+        long maxOmittedCount,
+        @Nullable TermRun termRun) {
     /** The statistics of a set of values. */
     public record Statistics(long count, double sum, double min, double max) {}
 

@@ -28,6 +28,12 @@ record SubAggregations(List<Aggregation> list) {
                 collectors[i].collectDocuments(docIds, count, bucket.children[i]);
             }
         }
+
+        void finishSegment(Accumulator.Bucket bucket) throws IOException {
+            for (int i = 0; i < collectors.length; i++) {
+                collectors[i].finishSegment(bucket.children[i]);
+            }
+        }
     }
 
     Accumulator.Bucket createBucket() {

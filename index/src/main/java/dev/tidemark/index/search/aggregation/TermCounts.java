@@ -63,9 +63,7 @@ final class TermCounts {
             long count = counts[usedNumbers[i]];
             termCount += Long.signum(count);
             if (count >= minCount) {
-                Accumulator.Bucket bucket = new Accumulator.Bucket(new Accumulator[0]);
-                bucket.docCount = count;
-                buckets.put(numbering.getTerm(usedNumbers[i]), bucket);
+                buckets.put(numbering.getTerm(usedNumbers[i]), Accumulator.Bucket.ofCount(count));
             } else {
                 omittedCount += count;
             }

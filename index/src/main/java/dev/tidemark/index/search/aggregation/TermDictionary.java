@@ -28,6 +28,11 @@ final class TermDictionary {
     /** A lookup decompresses a block of 64 terms, which costs about as much as decoding this many in order. */
     private static final int TERMS_PER_LOOKUP = 16;
 
+    private static final int MIN_LOOKUPS_FOR_RUN = 1024;
+
+    /** Allocating and scanning a counter for this many terms costs less than a lookup. */
+    private static final int COUNTERS_PER_LOOKUP = 256;
+
     private static final long MAX_CACHED_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
     private static final int ENTRY_OVERHEAD_BYTES = 256;
@@ -52,6 +57,7 @@ final class TermDictionary {
     private @Nullable SortedSetDocValues docValues;
     private @Nullable String[] decodedTerms = new String[0];
     private long lookupCount;
+    private long uncachedLookupCount;
 
     TermDictionary(LeafReader segment, String fieldName, TermNumbering numbering) throws IOException {
         this.segment = segment;
@@ -85,7 +91,30 @@ final class TermDictionary {
         if (ordinal < cachedNumbers.length) {
             cachedNumbers[(int) ordinal] = (char) (numbering.assignNumber(term) + 1);
         }
+        uncachedLookupCount += findNumber(ordinal) == TermNumbering.NO_NUMBER ? 1 : 0;
         return term;
+    }
+
+    /** Returns whether counting by ordinal, and decoding each term once, has become cheaper than {@link #getTerm}. */
+    boolean hasManyUncachedLookups() throws IOException {
+        return uncachedLookupCount >= MIN_LOOKUPS_FOR_RUN
+                && uncachedLookupCount >= getTermCount() / COUNTERS_PER_LOOKUP;
+    }
+
+    int getTermCount() throws IOException {
+        return Math.toIntExact(getDocValues().getValueCount());
+    }
+
+    /** Returns the terms with a positive count. In ascending order, each block is decompressed once. */
+    TermRun createRun(int[] countsByOrdinal) throws IOException {
+        TermRun.Builder builder = new TermRun.Builder();
+        SortedSetDocValues values = getDocValues();
+        for (int ordinal = 0; ordinal < countsByOrdinal.length; ordinal++) {
+            if (countsByOrdinal[ordinal] > 0) {
+                builder.addTerm(values.lookupOrd(ordinal), countsByOrdinal[ordinal]);
+            }
+        }
+        return builder.buildRun();
     }
 
     private String lookUpTerm(long ordinal) throws IOException {

@@ -4,7 +4,6 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
-import dev.tidemark.index.search.cache.HeapColumn;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,8 +16,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.SortedSetDocValues;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
@@ -36,24 +34,31 @@ import tools.jackson.databind.node.ObjectNode;
 final class TermsAggregation extends BucketAggregation {
     private static final int MAX_REGEX_LENGTH = 1000;
 
-    private final String fieldName;
+    final String fieldName;
+    final @Nullable String missingTerm;
+
+    /** Whether this is the one aggregation of all matches, and needs only the terms with the highest counts. */
+    final boolean acceptsRuns;
 
     /** Null for a keyword field. */
     private final @Nullable NumericValues numericInput;
 
-    private final @Nullable String missingTerm;
     private final int size;
     private final long nodeSize;
     private final int minDocCount;
     private final BucketOrder order;
     private final Predicate<Object> keyFilter;
-    private final boolean filtersKeys;
+    private final boolean byCount;
+
+    /** Whether the counts alone decide which buckets are in the result. */
+    private final boolean selectsByCount;
 
     TermsAggregation(
             String name,
             JsonObjectReader parameters,
             @Nullable NumericValues numericInput,
-            List<Aggregation> children) {
+            List<Aggregation> children,
+            boolean topLevel) {
         super(name, children);
         this.numericInput = numericInput;
         fieldName = parameters.getString("field");
@@ -62,7 +67,13 @@ final class TermsAggregation extends BucketAggregation {
         nodeSize = Math.max(parameters.getInt("shard_size", 1, 1, Integer.MAX_VALUE), 4L * size + 60);
         minDocCount = parameters.getInt("min_doc_count", 1, 1, Integer.MAX_VALUE);
         order = BucketOrder.parseOrder(parameters, children, true);
-        filtersKeys = parameters.findNode("include") != null || parameters.findNode("exclude") != null;
+        byCount = order.criteria().getFirst().equals(BucketOrder.COUNT_DESCENDING)
+                && order.criteria().stream().skip(1).allMatch(BucketOrder.KEY_ASCENDING::equals);
+        selectsByCount = byCount
+                && minDocCount == 1
+                && parameters.findNode("include") == null
+                && parameters.findNode("exclude") == null;
+        acceptsRuns = selectsByCount && topLevel && children.isEmpty();
         keyFilter = parseKeyFilter(parameters, "include", true)
                 .and(parseKeyFilter(parameters, "exclude", false).negate());
     }
@@ -121,111 +132,40 @@ final class TermsAggregation extends BucketAggregation {
 
     @Override
     SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException {
+        if (numericInput == null) {
+            return new KeywordCollector(this, segment, budget);
+        }
         SubAggregations.BucketCollector collector = children.openSegment(segment, budget);
-        if (numericInput != null) {
-            NumericValues.Reader reader = numericInput.openReader(segment);
-            return (docId, accumulator) -> {
-                int valueCount = reader.readValues(docId);
-                for (int i = 0; i < valueCount; i++) {
-                    if (i == 0 || reader.values[i] != reader.values[i - 1]) {
-                        collector.collectDocument(docId, getOrCreateBucket(accumulator, reader.values[i], budget));
-                    }
-                }
-            };
-        }
-        TermNumbering numbering = TermNumbering.ofField(fieldName);
-        TermDictionary dictionary = new TermDictionary(segment.getReader(), fieldName, numbering);
-        HeapColumn column = segment.findColumn(fieldName);
-        if (column != null) {
-            return new ColumnCollector(column, dictionary, collector, budget);
-        }
-        SortedSetDocValues ordinals = DocValues.getSortedSet(segment.getReader(), fieldName);
+        NumericValues.Reader reader = numericInput.openReader(segment);
         return (docId, accumulator) -> {
-            if (ordinals.advanceExact(docId)) {
-                for (int remaining = ordinals.docValueCount(); remaining > 0; remaining--) {
-                    collector.collectDocument(
-                            docId, getOrCreateBucket(accumulator, dictionary.getTerm(ordinals.nextOrd()), budget));
+            int valueCount = reader.readValues(docId);
+            for (int i = 0; i < valueCount; i++) {
+                if (i == 0 || reader.values[i] != reader.values[i - 1]) {
+                    collector.collectDocument(docId, getOrCreateBucket(accumulator, reader.values[i], budget));
                 }
-            } else if (missingTerm != null) {
-                collector.collectDocument(docId, getOrCreateBucket(accumulator, missingTerm, budget));
             }
         };
-    }
-
-    /** Collects a keyword field from the heap copy of its ordinals. */
-    private final class ColumnCollector implements SegmentCollector {
-        private final HeapColumn column;
-        private final TermDictionary dictionary;
-        private final SubAggregations.BucketCollector collector;
-        private final BucketBudget budget;
-
-        ColumnCollector(
-                HeapColumn column,
-                TermDictionary dictionary,
-                SubAggregations.BucketCollector collector,
-                BucketBudget budget) {
-            this.column = column;
-            this.dictionary = dictionary;
-            this.collector = collector;
-            this.budget = budget;
-        }
-
-        @Override
-        public void collectDocument(int docId, Accumulator accumulator) throws IOException {
-            collectOrdinal(docId, column.readValue(docId, -1), accumulator);
-        }
-
-        @Override
-        public void collectDocuments(int[] docIds, int count, Accumulator accumulator) throws IOException {
-            int[] ordinals = new int[count];
-            // A loop of its own lets the cache misses overlap.
-            for (int i = 0; i < count; i++) {
-                ordinals[i] = (int) column.readValue(docIds[i], -1);
-            }
-            Accumulator.Buckets buckets = (Accumulator.Buckets) accumulator;
-            if (buckets.termCounts == null && children.list().isEmpty()) {
-                buckets.termCounts = new TermCounts(dictionary.numbering, budget);
-            }
-            TermCounts counts = buckets.termCounts;
-            boolean countable = counts != null && counts.numbering.id == dictionary.numbering.id;
-            int[] numbers = new int[count];
-            for (int i = 0; i < count; i++) {
-                numbers[i] = countable ? dictionary.findNumber(ordinals[i]) : TermNumbering.NO_NUMBER;
-            }
-            int numberCount = 0;
-            for (int i = 0; i < count; i++) {
-                if (numbers[i] == TermNumbering.NO_NUMBER) {
-                    collectOrdinal(docIds[i], ordinals[i], accumulator);
-                } else {
-                    numbers[numberCount++] = numbers[i];
-                }
-            }
-            if (counts != null) {
-                counts.addDocuments(numbers, numberCount);
-            }
-        }
-
-        private void collectOrdinal(int docId, long ordinal, Accumulator accumulator) throws IOException {
-            String term = ordinal < 0 ? missingTerm : dictionary.getTerm(ordinal);
-            if (term != null) {
-                collector.collectDocument(docId, getOrCreateBucket(accumulator, term, budget));
-            }
-        }
     }
 
     @Override
     PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive) {
         String firstCriterion = order.criteria().getFirst();
-        boolean byCount = order.criteria().subList(1, order.criteria().size()).stream()
-                        .allMatch(BucketOrder.KEY_ASCENDING::equals)
-                && firstCriterion.equals(BucketOrder.COUNT_DESCENDING);
+
         Accumulator.Buckets collected = (Accumulator.Buckets) accumulator;
         // One bucket beyond the exported ones gives the bound on the omitted counts.
-        long neededCount = byCount && !filtersKeys && minDocCount == 1 && (complete || !exhaustive)
-                ? (complete ? size : nodeSize) + 1
-                : Long.MAX_VALUE;
-        long unlistedCount =
-                collected.termCounts == null ? 0 : collected.termCounts.moveToBuckets(collected.buckets, neededCount);
+        long neededCount =
+                selectsByCount && (complete || !exhaustive) ? (complete ? size : nodeSize) + 1 : Long.MAX_VALUE;
+        long unlistedCount = 0;
+        if (collected.hasTermRuns()) {
+            TermRun run = collected.takeMergedRun();
+            if (neededCount == Long.MAX_VALUE) {
+                return new PartialAggregate(null, List.of(), 0, 0, run);
+            }
+            unlistedCount = run.selectTopTerms(
+                    neededCount, (term, docCount) -> collected.buckets.put(term, Accumulator.Bucket.ofCount(docCount)));
+        } else if (collected.termCounts != null) {
+            unlistedCount = collected.termCounts.moveToBuckets(collected.buckets, neededCount);
+        }
         List<Map.Entry<Object, Accumulator.Bucket>> buckets = new ArrayList<>(collected.buckets.entrySet());
         buckets.removeIf(
                 bucket -> !keyFilter.test(bucket.getKey()) || (complete && bucket.getValue().docCount < minDocCount));
@@ -256,7 +196,8 @@ final class TermsAggregation extends BucketAggregation {
                 null,
                 exportBuckets(buckets.subList(0, (int) keptCount), complete, exhaustive),
                 omitted.getSum() + unlistedCount,
-                byCount && !complete ? Math.max(0, omitted.getMax()) : 0);
+                byCount && !complete ? Math.max(0, omitted.getMax()) : 0,
+                null);
     }
 
     /** Moves the first {@code count} elements under {@code comparator} to the front, in any order, in linear time. */
@@ -270,7 +211,10 @@ final class TermsAggregation extends BucketAggregation {
     }
 
     @Override
-    ObjectNode reducePartials(List<PartialAggregate> partials, AggregationReducer reducer) {
+    ObjectNode reducePartials(List<PartialAggregate> nodePartials, AggregationReducer reducer) {
+        List<PartialAggregate> partials = nodePartials.stream().anyMatch(partial -> partial.termRun() != null)
+                ? List.of(mergeExhaustivePartials(nodePartials))
+                : nodePartials;
         Collection<MergedBucket> merged = mergeBuckets(partials).values();
         List<MergedBucket> selected = merged.stream()
                 .filter(bucket -> bucket.docCount >= minDocCount)
@@ -303,6 +247,27 @@ final class TermsAggregation extends BucketAggregation {
         ArrayNode buckets = result.putArray("buckets");
         selected.forEach(bucket -> renderBucket(bucket, renderKey(bucket.key, buckets.addObject()), reducer));
         return result;
+    }
+
+    /** A node sends a run only in an exhaustive search, in which every node sends all of its terms. */
+    private PartialAggregate mergeExhaustivePartials(List<PartialAggregate> partials) {
+        List<TermRun> runs = new ArrayList<>();
+        for (PartialAggregate partial : partials) {
+            runs.add(
+                    partial.termRun() != null
+                            ? partial.termRun()
+                            : TermRun.fromCounts(partial.buckets().stream()
+                                    .collect(Collectors.toMap(
+                                            bucket -> (String) bucket.getKey(),
+                                            PartialAggregate.Bucket::docCount,
+                                            Long::sum))));
+        }
+        List<PartialAggregate.Bucket> buckets = new ArrayList<>();
+        long omittedCount = TermRun.mergeRuns(runs)
+                .selectTopTerms(
+                        size,
+                        (term, docCount) -> buckets.add(new PartialAggregate.Bucket(term, 0, docCount, List.of())));
+        return new PartialAggregate(null, buckets, omittedCount, 0, null);
     }
 
     private ObjectNode renderKey(Object key, ObjectNode json) {

@@ -80,14 +80,16 @@ public final class HitSelector {
     }
 
     public boolean isKeyField(String fieldName) {
-        return keyColumn instanceof SortColumn.Numeric column && column.field().getName().equals(fieldName);
+        return keyColumn instanceof SortColumn.Numeric column
+                && column.field().getName().equals(fieldName);
     }
 
     /** Returns a test of whether a {@linkplain CachedSegment#listBlockExtremes block} can still have one of the best hits. */
     public IntPredicate createBlockFilter(CachedSegment segment) throws IOException {
         long[] bestValues = listBlockExtremes(segment, true);
         IntPredicate afterFilter = createAfterFilter(segment);
-        return block -> block >= bestValues.length || (encodeKey(bestValues[block]) >= threshold && afterFilter.test(block));
+        return block ->
+                block >= bestValues.length || (encodeKey(bestValues[block]) >= threshold && afterFilter.test(block));
     }
 
     /** Returns a test of whether a block can have a document that follows {@code search_after}. */
@@ -99,7 +101,8 @@ public final class HitSelector {
     private long[] listBlockExtremes(CachedSegment segment, boolean best) throws IOException {
         boolean maxima = keyColumn.descending() == best;
         return switch (keyColumn) {
-            case SortColumn.Numeric column -> segment.listBlockExtremes(column.field().getName(), maxima);
+            case SortColumn.Numeric column ->
+                segment.listBlockExtremes(column.field().getName(), maxima);
             case SortColumn.SeqNo _ -> segment.listBlockExtremes(StoredDocuments.SEQ_NO_FIELD, maxima);
             default -> new long[0];
         };

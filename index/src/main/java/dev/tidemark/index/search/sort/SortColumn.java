@@ -1,9 +1,5 @@
 package dev.tidemark.index.search.sort;
 
-import org.apache.lucene.document.LongField;
-import org.apache.lucene.search.Query;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.mapping.GeoPoint;
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
@@ -14,13 +10,17 @@ import java.io.IOException;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.document.LongField;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.SloppyMath;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 

@@ -113,7 +113,12 @@ public final class SortParser {
                     400, "query_shard_exception", "sort [mode] of keyword field [" + name + "] must be min or max");
         }
         return customMissing
-                ? new TermColumn(name, ((TermColumn) column).indexed(), descending, mode == Mode.MAX, TermColumn.encodeTerm(new BytesRef(missing)))
+                ? new TermColumn(
+                        name,
+                        ((TermColumn) column).indexed(),
+                        descending,
+                        mode == Mode.MAX,
+                        TermColumn.encodeTerm(new BytesRef(missing)))
                 : column;
     }
 
@@ -125,7 +130,9 @@ public final class SortParser {
                     key.selectMaximum() ? Mode.MAX : Mode.MIN,
                     numeric.getType().getMissingValue(key.missingHighest()));
         }
-        return new TermColumn(key.field().getName(), key.field().isIndexed(),
+        return new TermColumn(
+                key.field().getName(),
+                key.field().isIndexed(),
                 key.descending(),
                 key.selectMaximum(),
                 key.missingHighest() ? TermColumn.MISSING_HIGHEST : TermColumn.MISSING_LOWEST);

@@ -1,14 +1,14 @@
 package dev.tidemark.index.search.sort;
 
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermRangeQuery;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.SortedSetSelector;
+import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;

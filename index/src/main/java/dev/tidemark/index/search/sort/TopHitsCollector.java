@@ -1,21 +1,18 @@
 package dev.tidemark.index.search.sort;
 
-import org.apache.lucene.util.BytesRef;
-import dev.tidemark.core.mapping.NumericMapping;
-import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import org.apache.lucene.document.LongField;
 import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.DocIdStream;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +84,7 @@ public final class TopHitsCollector {
     /** Returns a selector of this collector's candidates, or null if every match needs more than its first sort value. */
     public @Nullable HitSelector createSelector(@Nullable Float constantScore) {
         boolean supported = (order.searchAfter == null || constantScore == null || !order.isScoreFirst())
-&& (order.isScoreFirst() || !needsScores)
+                && (order.isScoreFirst() || !needsScores)
                 && !(order.columns[0] instanceof TermColumn);
         return supported ? new HitSelector(this, order, capacity, constantScore) : null;
     }
@@ -141,7 +138,8 @@ public final class TopHitsCollector {
         Object highest = order.columns[0].descending() ? best : worst;
         return switch (order.columns[0]) {
             case SortColumn.Numeric column
-            when !isBetween(column.missingValue(), best, worst) -> column.createRangeFilter((Long) lowest, (Long) highest);
+            when !isBetween(column.missingValue(), best, worst) ->
+                column.createRangeFilter((Long) lowest, (Long) highest);
             case TermColumn column
             when !isBetween(column.missingValue(), best, worst) && hitCount >= MIN_HITS_PER_KEPT_TERM * capacity ->
                 column.createRangeFilter((BytesRef) lowest, (BytesRef) highest);
