@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * a large one. Confined to the event loop.
  */
 final class RequestQueue {
-    private static final int MAX_TURN_OPERATION_COUNT = 128;
+    static final int MAX_TURN_OPERATION_COUNT = 128;
     private static final int SHORT_TURN_OPERATION_COUNT = 36;
     static final int MAX_TURN_BYTES = 256 << 10;
     private static final int LARGE_RECORD_BYTES = 16 << 10;

@@ -36,6 +36,11 @@ public final class Sequencer {
     private static final long MAX_RECENT_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 48 << 20);
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
 
+    private static final double MAX_SLICED_SECONDS = 0.05;
+
+    /** A prepared slice of updates to large documents holds about 2 MB. */
+    private static final long HEAP_SLICE_COUNT = Runtime.getRuntime().maxMemory() / (32 << 20);
+
     /** A request is refused on arrival if it would wait for this part of the queue timeout before its first turn. */
     private static final double MAX_FIRST_TURN_WAIT_RATIO = 0.25;
 
@@ -123,8 +128,9 @@ public final class Sequencer {
     }
 
     private void fillSlices() {
+        long maxSliceCount = computeMaxSliceCount();
         while (!queue.isEmpty()
-                && slices.size() < 2 * term.workerCount()
+                && slices.size() < maxSliceCount
                 && sliceBytes < 2L * term.workerCount() * RequestQueue.MAX_TURN_BYTES) {
             Slice slice = new Slice(queue.takeSlice(term.loop().getNanoTime(), slices.size() < term.workerCount()));
             if (!slice.items.isEmpty()) {
@@ -133,6 +139,19 @@ public final class Sequencer {
                 prepareSlice(slice);
             }
         }
+    }
+
+    /**
+     * Slices end in order, so the workers idle behind one that is descheduled unless many more are in flight. But a new request
+     * waits for all of them, so under flow control they are few.
+     */
+    private long computeMaxSliceCount() {
+        double admittedSliceCount =
+                flowControl.getExpectedRate() * MAX_SLICED_SECONDS / RequestQueue.MAX_TURN_OPERATION_COUNT;
+        return Math.clamp(
+                Math.min((long) admittedSliceCount, HEAP_SLICE_COUNT),
+                2L * term.workerCount(),
+                8L * term.workerCount());
     }
 
     private void prepareSlice(Slice slice) {

@@ -58,6 +58,8 @@ final class Database implements AutoCloseable {
      */
     private final RowCache rowCache;
 
+    private final SourceCache sourceCache;
+
     /** Null once {@link #warmRowCache} has ended. */
     private byte @Nullable [] nextWarmedKey = {};
 
@@ -77,6 +79,7 @@ final class Database implements AutoCloseable {
         sources = families.get(2);
         dictionaries = new SourceDictionaries(db, sources, options.write);
         rowCache = new RowCache(options.rowCacheBytes);
+        sourceCache = new SourceCache(options.sourceCacheBytes);
     }
 
     /** Returns the state, or empty if no entry has been applied. */
@@ -134,7 +137,13 @@ final class Database implements AutoCloseable {
         if (!withSource || row.kind() != DocumentState.Kind.LIVE) {
             return row.toState(null);
         }
-        byte[] base = db.get(sources, options.read, keyBytes);
+        byte[] base = sourceCache.findValue(row.getSourceSeqNo());
+        if (base == null) {
+            base = db.get(sources, options.read, keyBytes);
+            if (base != null) {
+                sourceCache.addValue(base);
+            }
+        }
         byte[] source = row.restoreSource(base, dictionaries.findCodec(key.indexId(), options.read));
         return source == null ? null : row.toState(source);
     }
@@ -160,7 +169,14 @@ final class Database implements AutoCloseable {
 
     /** Does the part of a write that is independent of earlier writes. */
     EncodedUpdates encodeUpdates(List<StoreUpdate> updates) throws RocksDBException {
-        return EncodedUpdates.encodeUpdates(updates, indexId -> dictionaries.findCodec(indexId, options.read));
+        EncodedUpdates encoded =
+                EncodedUpdates.encodeUpdates(updates, indexId -> dictionaries.findCodec(indexId, options.read));
+        for (EncodedUpdates.Change change : encoded.changes()) {
+            if (change.source() != null) {
+                sourceCache.addValue(change.source());
+            }
+        }
+        return encoded;
     }
 
     /** Applies {@code updates}, which follow {@code previous}, in one atomic write. */
@@ -269,5 +285,6 @@ final class Database implements AutoCloseable {
         families.forEach(ColumnFamilyHandle::close);
         db.close();
         rowCache.close();
+        sourceCache.close();
     }
 }

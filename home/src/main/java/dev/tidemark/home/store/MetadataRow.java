@@ -34,10 +34,14 @@ record MetadataRow(
                 : new MetadataRow(Kind.DELETED, record.seqNo(), record.version(), null, NO_BYTES);
     }
 
+    /** Returns the position of the whole source that this live document rests on. */
+    long getSourceSeqNo() {
+        return delta == null ? seqNo : delta.baseSeqNo();
+    }
+
     /** Returns the source of this live document, or null unless {@code sourceValue} is the row that it rests on. */
     byte @Nullable [] restoreSource(byte @Nullable [] sourceValue, SourceCodec codec) {
-        if (sourceValue == null
-                || SourceCodec.decodeSeqNo(sourceValue) != (delta == null ? seqNo : delta.baseSeqNo())) {
+        if (sourceValue == null || SourceCodec.decodeSeqNo(sourceValue) != getSourceSeqNo()) {
             return null;
         }
         byte[] base = codec.decodeSource(sourceValue);

@@ -37,6 +37,7 @@ final class StoreOptions implements AutoCloseable {
     final ColumnFamilyOptions metadata;
     final ColumnFamilyOptions sources;
     final long rowCacheBytes;
+    final long sourceCacheBytes;
 
     /** The Raft log is the write-ahead log. */
     final WriteOptions write = register(new WriteOptions()).setDisableWAL(true);
@@ -47,8 +48,8 @@ final class StoreOptions implements AutoCloseable {
             register(new FlushOptions()).setWaitForFlush(false).setAllowWriteStall(true);
 
     /**
-     * Splits {@code memoryBytes} between the memtables, and the row and block caches of the metadata. The page cache
-     * holds the sources. Indexes and filters stay with their open files, outside that budget.
+     * Splits {@code memoryBytes} between the memtables, the row and block caches of the metadata, and the source cache.
+     * Indexes and filters stay with their open files, outside that budget.
      *
      * @param beforeFlush runs before any write becomes durable, after that write has returned
      */
@@ -78,8 +79,9 @@ final class StoreOptions implements AutoCloseable {
         long memtableBytes = (long) (Math.min(memoryBytes / 10, 144 * MIB)
                 * ThreadLocalRandom.current().nextDouble(0.8, 1));
         long cacheBytes = memoryBytes - MEMTABLE_COUNT * (memtableBytes * 3 / 2);
-        rowCacheBytes = cacheBytes * 2 / 3;
-        Cache blockCache = register(new HyperClockCache(cacheBytes - rowCacheBytes, BLOCK_BYTES, -1, false));
+        rowCacheBytes = cacheBytes * 3 / 5;
+        sourceCacheBytes = cacheBytes * 3 / 10;
+        Cache blockCache = register(new HyperClockCache(cacheBytes / 10, BLOCK_BYTES, -1, false));
         metadata = createFamilyOptions(memtableBytes / 2, new BlockBasedTableConfig().setBlockCache(blockCache));
         // Only a live document's source is looked up, so the last level needs no filters.
         sources = createFamilyOptions(memtableBytes, new BlockBasedTableConfig().setNoBlockCache(true))
