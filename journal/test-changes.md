@@ -250,3 +250,6 @@ The reader, a model that wrote none of these changes, read the whole diff of the
 `RecoveryTest.restartsWithABackfillResultThatWasKeptForAPeer` needs the backfill's result to stay on disk beside newer commits.
 It relied on the 30 s lease of the second replica's copy. A copy now ends its lease, so the test takes one for a third
 node, which never does. The restarts and the checks are unchanged.
+
+**Verdict: as strict.** The lease is taken at the same point and lasts the same 30 s. Its response was ignored, so a refusal would
+have left no commit to keep; a refusal now fails the test.

@@ -20,8 +20,8 @@ final class WriterConfigs {
 
     private static final long LARGE_MERGE_BYTES = 32 << 20;
 
-    /** Lucene stalls the indexing thread once this many more merges are waiting than may run. */
-    private static final int MAX_WAITING_MERGE_COUNT = 16;
+    /** Lucene stalls the flushes of a shard that has this many merges, running or waiting for disk space. */
+    private static final int MAX_MERGE_COUNT = 16 + Runtime.getRuntime().availableProcessors() / 2;
 
     private WriterConfigs() {}
 
@@ -70,8 +70,8 @@ final class WriterConfigs {
             this.wrapOutput = wrapOutput;
             this.space = space;
             this.onFailure = onFailure;
-            int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-            setMaxMergesAndThreads(threadCount + MAX_WAITING_MERGE_COUNT, threadCount);
+            // With fewer threads, Lucene would pause the largest merge, for whose disk space the others may be waiting.
+            setMaxMergesAndThreads(MAX_MERGE_COUNT, MAX_MERGE_COUNT);
         }
 
         /** A flush is an {@code addIndexes}. It runs on its caller's thread, so it never waits behind merges. */

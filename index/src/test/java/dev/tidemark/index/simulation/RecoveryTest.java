@@ -203,7 +203,8 @@ class RecoveryTest {
         region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
         region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
         // This peer never ends its lease.
-        region.callNode("a", new DescribeCommitRequest(getTargetStatus("a").shard(), true));
+        region.callNode("a", new DescribeCommitRequest(getTargetStatus("a").shard(), true))
+                .join();
         region.relay.pointFrozen = true;
         region.awaitCondition("the copy", () -> getTargetStatus("b").exactFromSeqNo() > 0);
         region.relay.pointFrozen = false;
