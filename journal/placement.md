@@ -13,7 +13,29 @@ one idle core, and the 8-core index nodes beside them had six.
 
 Giving each copy to the node with the lowest `(count + 1) / weight` within its index fails for small indexes: every one-copy index picks
 the heaviest node. So a node's share of an index is a quota that may be rounded either way, and the totals over all indexes decide the
-rounding. A move lowers the distance from the quotas, or keeps it and lowers the higher of two loads, so the moves end.
+rounding. A move lowers the distance from the quotas, or keeps it and leaves the target no more loaded than the source, so the moves end.
+
+## It flapped all the same
+
+In the next campaign, 26 replicas of the listings' second generation were deleted from a node, although no node had been added or
+drained. Each move made its region yellow, and cost a copy and a replay. The logs show the moves; the causes are from the code.
+
+| cause | change |
+| --- | --- |
+| The quotas were divided among the nodes that were up, so a failure changed them, and the return changed them back. | No balancing while a node is down. |
+| A new generation was rounded against the totals, its own predecessor included. After the cutover the totals were uneven. The audit's small index was rebuilt every few seconds. | The predecessor does not count. |
+| The totals were evened out with the oldest index, which was the large one. | Smallest shards first; larger ones only once those have settled. |
+| With unequal weights, any gain justified a move. | The target must end no more loaded than the source. |
+
+With weights of 100, 100, 40, 40 and 40, the two large nodes also held both copies of most shards, so one recovered from the other alone.
+They now share 4 of 10, which is the minimum.
+
+## A restart during a rebuild
+
+A restarted index node replayed both generations at once, on 8 cores that were saturated, and its serving replicas were often not current 30 s
+later. It now opens the replicas of a generation that is being built only after the serving ones have reached the read point. By arithmetic, 7
+shards that take 2.6 cores per generation replay 20 s in 10 s alone, and in 37 s beside the other generation. The gain has not been measured; each replica now logs its
+time to the point.
 
 ## Growth
 

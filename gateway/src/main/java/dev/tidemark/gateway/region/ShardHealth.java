@@ -18,6 +18,9 @@ import java.util.List;
 public record ShardHealth(
         int shardCount, int availableShardCount, int currentCount, int recoveringCount, int missingCount) {
 
+    /** Another relay can raise the point before the replicas' reports of it have reached the relay of the status. */
+    private static final int MAX_REPORT_DELAY_TICKS = 4;
+
     public static ShardHealth countReplicas(List<IndexMetadata> indexes, RegionStatus status) {
         int shardCount = 0;
         int availableShardCount = 0;
@@ -38,7 +41,10 @@ public record ShardHealth(
                                         >= status.point().seqNo())
                         .toList();
                 shardCount++;
-                availableShardCount += serving.isEmpty() ? 0 : 1;
+                availableShardCount +=
+                        !serving.isEmpty() || reported.stream().anyMatch(replica -> isNearPoint(replica, status))
+                                ? 1
+                                : 0;
                 currentCount += (int) serving.stream()
                         .filter(replica -> replica.state() == ReplicaStatus.State.FOLLOWING)
                         .count();
@@ -52,6 +58,12 @@ public record ShardHealth(
                 currentCount,
                 reportedCount - currentCount,
                 placedCount - reportedCount);
+    }
+
+    private static boolean isNearPoint(ReplicaStatus replica, RegionStatus status) {
+        return replica.state() == ReplicaStatus.State.FOLLOWING
+                && !replica.heldTicks().isEmpty()
+                && replica.heldTicks().getLast().number() >= status.point().number() - MAX_REPORT_DELAY_TICKS;
     }
 
     public boolean isAvailable() {

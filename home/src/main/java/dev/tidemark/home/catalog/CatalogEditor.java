@@ -80,7 +80,9 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         // The number of an aborted or failed rebuild is not used again, because its chunks may still be in flight.
         int number = (index.rebuild() == null ? targetNumber : index.rebuild().generation()) + 1;
         List<Generation> generations = new ArrayList<>(index.generations());
-        generations.add(createGeneration(number, layout, options.source()));
+        // The generation that it replaces must not count as load, or the cutover would be followed by moves.
+        generations.add(new CatalogEditor(deleteIndex(name), seqNo, replicaCountsByRegion)
+                .createGeneration(number, layout, options.source()));
         Rebuild rebuild = new Rebuild(number, Rebuild.State.STARTED, options.manualCutover(), List.of(), null);
         return putRebuild(index, generations, index.activeGenerations(), rebuild);
     }

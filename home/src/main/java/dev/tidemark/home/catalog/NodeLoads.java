@@ -28,6 +28,10 @@ final class NodeLoads {
         return (double) copyCounts.getOrDefault(node, 0) / getWeight(node);
     }
 
+    double getLoadWithOneLess(String node) {
+        return (copyCounts.getOrDefault(node, 0) - 1.0) / getWeight(node);
+    }
+
     double getLoadWithOneMore(String node) {
         return (copyCounts.getOrDefault(node, 0) + 1.0) / getWeight(node);
     }

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -105,14 +106,21 @@ final class ShardBalancer {
         return Math.min(editor.resolveReplicaCounts().getOrDefault(region, layout.replicaCount()) + 1, nodeCount);
     }
 
-    /** Drains and replica counts come first. Balancing waits for a rebuild, whose cutover changes the loads. */
+    /** Drains and replica counts come first. Balancing waits for a rebuild, whose cutover changes the loads, and for a node that is down, whose return changes the quotas. */
     Catalog planChanges() {
         for (Placement placement : placementsByBeginSeqNo.values()) {
             placement.shards().forEach(shard -> dropSurplusCopies(placement, shard));
             addMissingCopies(placement);
         }
-        if (!rebuilding) {
-            placementsByBeginSeqNo.values().forEach(this::balanceCopies);
+        if (!rebuilding && targets.size() == activeNodes.size()) {
+            // The totals are evened out with the smallest shards, and with larger ones only once those have settled.
+            boolean evensTotals = true;
+            for (Placement placement : placementsByBeginSeqNo.values().stream()
+                    .sorted(Comparator.comparingLong(this::getShardDocumentCount))
+                    .toList()) {
+                balanceCopies(placement, evensTotals);
+                evensTotals &= placement.shards().stream().allMatch(shard -> countRecovering(placement, shard) == 0);
+            }
         }
         return new MembershipEditor(editor).mapGenerations((_, generation) -> {
             Placement placement = placementsByBeginSeqNo.get(generation.beginSeqNo());
@@ -199,7 +207,16 @@ final class ShardBalancer {
                 .filter(node -> !isBusy(node));
     }
 
-    private void balanceCopies(Placement placement) {
+    private long getShardDocumentCount(Placement placement) {
+        ShardId shard = placement.shards().getFirst();
+        return placement.getNodes(shard).stream()
+                .map(node -> reports.get(new Copy(node, shard)))
+                .filter(Objects::nonNull)
+                .mapToLong(ReplicaStatus::documentsDone)
+                .reduce(0, Math::max);
+    }
+
+    private void balanceCopies(Placement placement, boolean evensTotals) {
         boolean moved = true;
         while (moved && remainingMoveCount > 0) {
             List<String> idleTargets = targets.stream()
@@ -208,18 +225,19 @@ final class ShardBalancer {
                     .toList();
             moved = targets.stream()
                     .sorted(orderSources(placement))
-                    .anyMatch(source -> tryMove(placement, source, idleTargets));
+                    .anyMatch(source -> tryMove(placement, source, idleTargets, evensTotals));
         }
     }
 
     /**
-     * Each move brings the generation closer to its quotas, or keeps its distance and lowers the higher load of the two
-     * nodes, so the moves end.
+     * Each move brings the generation closer to its quotas, or keeps its distance and leaves the target no more loaded
+     * than the source, so the moves end.
      */
-    private boolean tryMove(Placement placement, String source, List<String> orderedTargets) {
+    private boolean tryMove(Placement placement, String source, List<String> orderedTargets, boolean evensTotals) {
         for (String target : orderedTargets) {
             int cost = placement.getRemovalCost(source) + placement.getAdditionCost(target);
-            if (cost > 0 || (cost == 0 && loads.getLoadWithOneMore(target) >= loads.getLoad(source))) {
+            boolean lowersTotal = evensTotals && loads.getLoadWithOneMore(target) <= loads.getLoadWithOneLess(source);
+            if (cost > 0 || (cost == 0 && !lowersTotal)) {
                 return false;
             }
             for (ShardId shard : placement.shards()) {

@@ -60,17 +60,13 @@ final class ShardPlacement {
         return copyCounts;
     }
 
-    /** Each shard takes the nodes with the most copies remaining, so that no node is left with two for one shard. */
-    private static List<List<String>> distributeCopies(
-            Map<String, Integer> remainingCounts, int shardCount, int copyCount) {
+    private static List<List<String>> distributeCopies(Map<String, Integer> copyCounts, int shardCount, int copyCount) {
         List<List<String>> shards = new ArrayList<>();
+        Map<String, Integer> remainingCounts = new LinkedHashMap<>(copyCounts);
         Map<String, Integer> firstCopyCounts = new HashMap<>();
         for (int shardNumber = 0; shardNumber < shardCount; shardNumber++) {
-            List<String> copies = remainingCounts.entrySet().stream()
-                    .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                    .limit(copyCount)
-                    .map(Map.Entry::getKey)
-                    .collect(Collectors.toCollection(ArrayList::new));
+            remainingCounts.values().removeIf(count -> count == 0);
+            List<String> copies = selectNodes(copyCounts, remainingCounts, shardCount - shardNumber, copyCount);
             copies.forEach(node -> remainingCounts.merge(node, -1, Integer::sum));
             if (!copies.isEmpty()) {
                 // The first copy runs the shard's backfills, so first copies are spread too.
@@ -82,5 +78,28 @@ final class ShardPlacement {
             shards.add(List.copyOf(copies));
         }
         return List.copyOf(shards);
+    }
+
+    /**
+     * Takes the node with the most copies remaining, any that needs one of every remaining shard, and then those with the
+     * largest part of their copies remaining. Large nodes thus share few shards, and recover from several peers.
+     */
+    private static List<String> selectNodes(
+            Map<String, Integer> copyCounts,
+            Map<String, Integer> remainingCounts,
+            int remainingShardCount,
+            int copyCount) {
+        if (copyCount == 0) {
+            return new ArrayList<>();
+        }
+        Map.Entry<String, Integer> largest = Collections.max(remainingCounts.entrySet(), Map.Entry.comparingByValue());
+        return remainingCounts.entrySet().stream()
+                .sorted(Comparator.<Map.Entry<String, Integer>, Boolean>comparing(
+                                node -> !node.equals(largest) && node.getValue() < remainingShardCount)
+                        .thenComparingDouble(node -> -1.0 * node.getValue() / copyCounts.getOrDefault(node.getKey(), 1))
+                        .thenComparing(Map.Entry.comparingByValue()))
+                .limit(copyCount)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 }

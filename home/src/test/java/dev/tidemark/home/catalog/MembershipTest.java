@@ -112,6 +112,30 @@ class MembershipTest {
     }
 
     @Test
+    void neitherANodeFailureNorARebuildMovesWeightedCopies() {
+        addNode("eu-4", "eu", Role.INDEX);
+        addNode("eu-5", "eu", Role.INDEX);
+        for (String node : List.of("eu-1", "eu-2", "eu-3")) {
+            change(editor -> editor.addNodes(List.of(TOPOLOGY.getNode(node).withWeight(40))));
+        }
+        createIndex("items", 10, 1);
+        assertThat(catalog.getIndex("items").getTargetGeneration().placement().get("eu"))
+                .filteredOn(nodes -> nodes.containsAll(List.of("eu-4", "eu-5")))
+                .hasSize(4);
+        for (String node : catalog.topology().listNodes("eu", Role.INDEX)) {
+            downNodes.add(node);
+            assertThat(reconcileOnce()).as("without %s", node).isFalse();
+            downNodes.clear();
+        }
+
+        RebuildOptions options = new RebuildOptions(Generation.Source.LOCAL, false);
+        catalog = createEditor().beginRebuild("items", new Layout(10, 1, false, "{}", "{}"), options, _ -> true);
+        catalog = createEditor().cutOverRegion(catalog.getIndex("items"), "eu");
+        completeCopies();
+        assertThat(reconcileOnce()).isFalse();
+    }
+
+    @Test
     void copiesFromEveryNodeThatHasFinishedWhenARegionGrows() {
         maxMoveCount = 0;
         createIndex("items", 6, 1);

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.apply.HeldTicks;
 import dev.tidemark.index.apply.StreamPosition;
@@ -51,6 +52,8 @@ final class Replica {
     private final ShardId shard;
     private final Generation generation;
     private final long openingId;
+    private final EventLoop loop;
+    private final long openedNanos;
     private final Executor diskExecutor;
     private final TaskScope scope;
     private final ShardStorage storage;
@@ -65,12 +68,15 @@ final class Replica {
     private @Nullable PointReplay pointReplay;
     private boolean pointReplayOvertaken;
     private boolean loaded;
+    private boolean caughtUp;
 
     Replica(NodeServices services, Host host, ShardId shard, Generation generation) {
         this.host = host;
         this.shard = shard;
         this.generation = generation;
         openingId = services.context().random().nextLong();
+        loop = services.context().loop();
+        openedNanos = loop.getNanoTime();
         diskExecutor = services.executors().disk();
         scope = new TaskScope(services.context().loop(), cause -> host.failReplica(this, cause));
         storage = services.storage()
@@ -114,6 +120,11 @@ final class Replica {
                 && keeper.findExactCommit(Long.MAX_VALUE).isEmpty();
     }
 
+    /** Returns whether it has reached the read point since it was opened. */
+    boolean hasCaughtUp() {
+        return caughtUp;
+    }
+
     boolean isCopying() {
         return feed.isCopying();
     }
@@ -151,6 +162,17 @@ final class Replica {
             keeper.maybeScrub(false);
             feed.update(budget);
             maybeReplayPoint(region);
+            if (!caughtUp
+                    && heldTicks
+                            .findNewest(Long.MAX_VALUE)
+                            .filter(held -> held.getSeqNo() >= pointSeqNo)
+                            .isPresent()) {
+                caughtUp = true;
+                LOG.info(
+                        "Shard {} has reached the read point, {} ms after it was opened",
+                        shard,
+                        Duration.ofNanos(loop.getNanoTime() - openedNanos).toMillis());
+            }
         }
         publishStatus();
     }

@@ -41,6 +41,9 @@ public final class ReplicaManager {
     private static final Duration MIN_REOPEN_DELAY = Duration.ofMillis(500);
     private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(16);
 
+    /** Bounds the delay of a rebuild by a serving replica that does not catch up. */
+    private static final Duration MAX_REBUILD_DEFERRAL = Duration.ofSeconds(60);
+
     /** A reference to a replica's snapshot at one tick. */
     public record AcquiredTick(Layout layout, HeldTick held) {}
 
@@ -277,9 +280,25 @@ public final class ReplicaManager {
     private void maybeOpenReplica(ShardId shard, Slot slot, Generation generation) {
         if (!openReplicas.containsKey(shard)
                 && slot.released.isDone()
-                && loop.getNanoTime() - slot.failedNanos >= slot.reopenDelayNanos) {
+                && loop.getNanoTime() - slot.failedNanos >= slot.reopenDelayNanos
+                && (loop.getNanoTime() - slot.failedNanos > MAX_REBUILD_DEFERRAL.toNanos()
+                        || !awaitsServingReplicas(shard))) {
             openReplicas.put(shard, new Replica(services, host, shard, generation));
         }
+    }
+
+    /** After a restart, the replay of a generation that is being built would take half of the CPU from the serving one's. */
+    private boolean awaitsServingReplicas(ShardId shard) {
+        RegionSnapshot current = findRegion().orElseThrow();
+        // Only an open replica can be discarded, which a serving one may need on a full disk.
+        return diskPressure == DiskPressure.NONE
+                && !current.isServed(shard)
+                && slots.keySet().stream()
+                        .anyMatch(other -> other.indexId() == shard.indexId()
+                                && current.isReadAtPoint(other)
+                                && current.listPlacedNodes(other)
+                                        .contains(current.node().name())
+                                && !findReplica(other).map(Replica::hasCaughtUp).orElse(false));
     }
 
     private void closeReplica(ShardId shard, Slot slot) {
