@@ -90,7 +90,8 @@ final class RatisConfiguration {
         long heapBytes = Runtime.getRuntime().maxMemory();
         long segmentBytes = Math.clamp(Math.min(heapBytes / 512, retentionBytes / 4), 4096, 16 * MEBIBYTE);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
-        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(segmentBytes, 4 * MEBIBYTE)));
+        // The entry that needs the next piece waits until all of it has been written and synced.
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(segmentBytes, MEBIBYTE / 4)));
         Log.setSegmentCacheNumMax(properties, 4);
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(heapBytes / 16));
         Log.setPurgeGap(properties, 1);
