@@ -58,7 +58,10 @@ public final class LuceneNodeStorage implements NodeStorage {
         this.metrics = metrics;
         this.directoryFactory = directoryFactory;
         // Unlike a FileStore, this reports 0 on an error, which must not end a merge that the writer has registered.
-        mergeSpace = new MergeSpace(() -> path.toFile().getUsableSpace(), () -> backfillCount.get() > 0);
+        mergeSpace = new MergeSpace(
+                Runtime.getRuntime().availableProcessors(),
+                () -> path.toFile().getUsableSpace(),
+                () -> backfillCount.get() > 0);
     }
 
     @Override

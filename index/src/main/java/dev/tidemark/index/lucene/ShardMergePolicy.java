@@ -1,21 +1,34 @@
 package dev.tidemark.index.lucene;
 
 import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.index.MergeTrigger;
+import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.TieredMergePolicy;
 import org.jspecify.annotations.Nullable;
 
-/** Lucene's tiered policy, which defers most merges during a backfill. Thread-safe. See journal/rebuild-speed.md. */
+/** Lucene's tiered policy, which keeps each merge small beside its shard, and defers most merges during a backfill. Thread-safe. See journal/rebuild-speed.md. */
 final class ShardMergePolicy extends TieredMergePolicy {
     /** A lower floor leaves more segments to search; a higher one merges the same small segments more often. */
     private static final double FLOOR_SEGMENT_MEGABYTES = 4;
 
+    /**
+     * Lucene's limit of 5 GB let a merge rewrite a whole shard, which doubled its disk and displaced it from the page cache.
+     * The limit grows only for a shard that would otherwise have over {@link #FULL_SEGMENT_COUNT} segments of that size.
+     */
+    private static final double MIN_SEGMENT_LIMIT_MEGABYTES = 1024;
+
+    private static final double MAX_SEGMENT_LIMIT_MEGABYTES = 5 * 1024;
+    private static final int FULL_SEGMENT_COUNT = 8;
     private static final double BACKFILL_SEGMENTS_PER_TIER = 32;
     private static final double BACKFILL_DELETED_PERCENT = 50;
 
     private final double segmentsPerTier = getSegmentsPerTier();
-    private final double deletedPercent = getDeletesPctAllowed();
+
+    /** Random, because all replicas of an index receive deletions at one rate, and would merge at the same time. */
+    private final double deletedPercent = ThreadLocalRandom.current().nextDouble(16, 21);
+
     private volatile boolean backfilling;
 
     ShardMergePolicy() {
@@ -31,6 +44,12 @@ final class ShardMergePolicy extends TieredMergePolicy {
     @Override
     public @Nullable MergeSpecification findMerges(MergeTrigger trigger, SegmentInfos segments, MergeContext context)
             throws IOException {
+        double shardMegabytes = 0;
+        for (SegmentCommitInfo segment : segments) {
+            shardMegabytes += (double) segment.sizeInBytes() / (1 << 20);
+        }
+        setMaxMergedSegmentMB(Math.clamp(
+                shardMegabytes / FULL_SEGMENT_COUNT, MIN_SEGMENT_LIMIT_MEGABYTES, MAX_SEGMENT_LIMIT_MEGABYTES));
         setSegmentsPerTier(backfilling ? BACKFILL_SEGMENTS_PER_TIER : segmentsPerTier);
         setDeletesPctAllowed(backfilling ? BACKFILL_DELETED_PERCENT : deletedPercent);
         return super.findMerges(trigger, segments, context);

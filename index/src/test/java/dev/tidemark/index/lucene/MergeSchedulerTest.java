@@ -37,7 +37,7 @@ class MergeSchedulerTest implements MergeScheduler.MergeSource {
     private final IndexWriterConfig config = WriterConfigs.createConfig(
             Schema.of(RandomDocuments.LAYOUT),
             NoMergePolicy.INSTANCE,
-            new MergeSpace(() -> 1000L * MIB, () -> false),
+            new MergeSpace(64, () -> 1000L * MIB, () -> false),
             UnaryOperator.identity(),
             _ -> {},
             _ -> {});

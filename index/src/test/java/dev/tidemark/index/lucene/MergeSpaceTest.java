@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 class MergeSpaceTest {
     private final AtomicBoolean backfilling = new AtomicBoolean();
-    private final MergeSpace space = new MergeSpace(() -> 1000L, backfilling::get);
+    private long freeBytes = 1000;
+    private final MergeSpace space = new MergeSpace(6, () -> freeBytes, backfilling::get);
 
     @Test
     void mergeWaitsUntilAnotherReleasesItsSpace() throws IOException {
@@ -18,6 +19,16 @@ class MergeSpaceTest {
         assertThat(startsAtOnce(200)).isTrue();
         space.releaseBytes(500);
         assertThat(startsAtOnce(500)).isTrue();
+    }
+
+    @Test
+    void largestMergesTakeTurnsAndSmallerOnesPass() throws IOException {
+        freeBytes = 1L << 40;
+        space.reserveBytes(1L << 30, () -> false);
+        assertThat(startsAtOnce(1L << 30)).isFalse();
+        assertThat(startsAtOnce(100 << 20)).isTrue();
+        space.releaseBytes(1L << 30);
+        assertThat(startsAtOnce(1L << 30)).isTrue();
     }
 
     @Test
