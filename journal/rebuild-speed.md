@@ -105,6 +105,19 @@ and the sizes, but no listing of the disk was taken.
   Pausing alone would leave the serving shards no room for the merges that reclaim their deleted documents.
 - A large merge waits until it fits, because shards of one size merge at the same time.
 
+## Merges of a whole shard
+In a steady run at 20 million listings (`c5be548`), every replica began a merge of 4.4 GB at about the same time, two per node. For three
+minutes a node used one more core, and its disk grew from 9 to 18.5 GB. Nodes with 11 GB of page cache had 40 s of search p99 at 0.5 to 1 s.
+Equal shards reach Lucene's 20% of deletions together, and its limit of 5 GB was above their size.
+
+A merge now produces at most 1 GB, or an eighth of a larger shard. A node runs one merge of 256 MB or more for every four cores, and each
+replica draws its threshold from 16 to 21%. The simulation in [write-cost.md](write-cost.md) gave that limit 2.06 merges per write against 2.51,
+for 11.7 segments against 10.0 and 16% deleted against 12.5%. It was not measured on a cluster when this was written. A larger segment that
+exists already is still rewritten whole.
+
+**A deadlock that a review found:** Lucene counted a merge that waited for space as running, and paused the largest one, which held the
+reservation. The scheduler now has as many threads as merges, so it pauses none.
+
 ## The catch-up's scan
 Home seeked the source of each changed document that followed an unchanged one. The sources have no block cache, so a seek reads a block in
 every level. It now steps over up to 24 documents. That gain was not measured. A log node also waits up to 500 ms for a request's mark,

@@ -61,6 +61,8 @@ six cores. Flushes now run outside the CPU account of `BulkExecutor`, as merges 
 separate machines has not been measured.
 
 ## The merge policy stays
+(At 20 million listings it did change: see [rebuild-speed.md](rebuild-speed.md).)
+
 A simulation ran the real `TieredMergePolicy` on 15 million standard writes to 2.5 million listings, with flushes of 17,000.
 
 | policy | documents merged per write | mean segments | mean deleted |
