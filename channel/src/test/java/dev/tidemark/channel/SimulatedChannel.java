@@ -34,7 +34,10 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** Log nodes {@code home-1} to 3, and in each other region relays {@code REGION-1} and up and {@code REGION-index}. */
+/**
+ * Log nodes {@code home-1} to 3, and in each given region {@code REGION-index} and relays {@code REGION-1} and up, or {@code
+ * home-relay-1} and up.
+ */
 public final class SimulatedChannel {
     private static final Duration DISK_LATENCY = Duration.ofMillis(2);
 
@@ -56,7 +59,8 @@ public final class SimulatedChannel {
         List<NodeSpec> nodes = new ArrayList<>();
         IntStream.rangeClosed(1, 3).forEach(i -> nodes.add(createNode("home", "" + i, Role.LOG)));
         for (String region : regions) {
-            IntStream.rangeClosed(1, relayCount).forEach(i -> nodes.add(createNode(region, "" + i, Role.RELAY)));
+            String prefix = region.equals("home") ? "relay-" : "";
+            IntStream.rangeClosed(1, relayCount).forEach(i -> nodes.add(createNode(region, prefix + i, Role.RELAY)));
             nodes.add(createNode(region, "index", Role.INDEX));
         }
         this.settings = new Settings(settings);

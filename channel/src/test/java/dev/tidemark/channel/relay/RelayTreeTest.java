@@ -289,6 +289,25 @@ class RelayTreeTest {
     }
 
     @Test
+    void emptyRelaysAtHomeWaitForTheLogNodesInsteadOfTakingAnotherRegionsHistory() {
+        SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "home", "eu").startNodes();
+        List<String> homeRelays = channel.topology.listVotingRelays("home");
+        List<String> logNodes = channel.topology.listLogNodes();
+        channel.runWrites(SECOND);
+
+        channel.network.setPartition((from, to) -> homeRelays.contains(from) && logNodes.contains(to));
+        homeRelays.forEach(channel::killNode);
+        homeRelays.forEach(channel::wipeDisk);
+        homeRelays.forEach(channel::startNode);
+        channel.runWrites(Duration.ofSeconds(7));
+        channel.replaceHistory(new TestHistory(channel.topology, 99, 1));
+        channel.healLinks();
+        channel.runWrites(SECOND);
+
+        channel.waitUntil(() -> homeRelays.stream().allMatch(channel::isCurrent), Duration.ofSeconds(3));
+    }
+
+    @Test
     void passesAGapAtAReseedAndDetectsTheNextMismatch() {
         SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
         channel.runWrites(SECOND);
