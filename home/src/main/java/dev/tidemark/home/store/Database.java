@@ -170,7 +170,7 @@ final class Database implements AutoCloseable {
     /** Does the part of a write that is independent of earlier writes. */
     EncodedUpdates encodeUpdates(List<StoreUpdate> updates) throws RocksDBException {
         EncodedUpdates encoded =
-                EncodedUpdates.encodeUpdates(updates, indexId -> dictionaries.findCodec(indexId, options.read));
+                EncodedUpdates.encodeUpdates(updates, indexId -> dictionaries.findCodec(indexId, options.read), this::encodeBatch);
         for (EncodedUpdates.Change change : encoded.changes()) {
             if (change.source() != null) {
                 sourceCache.addValue(change.source());
@@ -179,20 +179,26 @@ final class Database implements AutoCloseable {
         return encoded;
     }
 
-    /** Applies {@code updates}, which follow {@code previous}, in one atomic write. */
-    void writeUpdates(AppliedState previous, EncodedUpdates updates) throws RocksDBException {
-        AppliedState state = updates.state();
+    private byte[] encodeBatch(List<EncodedUpdates.Change> changes) throws RocksDBException {
         try (WriteBatch batch = new WriteBatch()) {
-            for (EncodedUpdates.Change change : updates.changes()) {
+            for (EncodedUpdates.Change change : changes) {
                 batch.put(metadata, change.key(), change.metadata());
             }
-            for (EncodedUpdates.Change change : updates.changes()) {
+            for (EncodedUpdates.Change change : changes) {
                 if (change.source() != null) {
                     batch.put(sources, change.key(), change.source());
                 } else if (change.replacesSource()) {
                     batch.delete(sources, change.key());
                 }
             }
+            return batch.data();
+        }
+    }
+
+    /** Applies {@code updates}, which follow {@code previous}, in one atomic write. */
+    void writeUpdates(AppliedState previous, EncodedUpdates updates) throws RocksDBException {
+        AppliedState state = updates.state();
+        try (WriteBatch batch = new WriteBatch(updates.writeBatch())) {
             // No record of an index follows its deletion, so the deletions may follow all documents.
             Catalog catalog = previous.catalog();
             for (Catalog next : updates.catalogs()) {

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class StoreWriter implements AutoCloseable {
     private static final int MAX_QUEUED_BYTES =
             (int) Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
-    private static final int FULL_GROUP_BYTES = Math.min(MAX_QUEUED_BYTES / 8, 4 << 20);
+    private static final int FULL_GROUP_BYTES = MAX_QUEUED_BYTES / 8;
     private static final int UPDATE_OVERHEAD_BYTES = 256;
 
     /** A larger group has more writes to one document, and denser keys, so each of its writes costs less. */
