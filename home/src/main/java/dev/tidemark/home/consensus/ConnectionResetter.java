@@ -1,7 +1,7 @@
 package dev.tidemark.home.consensus;
 
 import java.io.IOException;
-import java.lang.reflect.Field;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -55,16 +55,12 @@ final class ConnectionResetter {
         try {
             Object client = clients.getProxy(member);
             for (String name : List.of("channel", "hbChannel")) {
-                Field field = client.getClass().getDeclaredField(name);
-                field.setAccessible(true);
-                ((ManagedChannel) field.get(client)).shutdownNow();
+                ((ManagedChannel) RatisShutdown.readField(client, name)).shutdownNow();
             }
             clients.resetProxy(member);
         } catch (IOException | RuntimeException e) {
             // The server may be closing.
             LOG.debug("cannot reset the connections to member {}: {}", member, e.toString());
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("cannot read the channels of GrpcServerProtocolClient in this version of Ratis", e);
-        }
+        } 
     }
 }

@@ -1,5 +1,10 @@
 package dev.tidemark.home.consensus;
 
+import java.util.Map;
+import java.util.Collection;
+import java.util.Objects;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.internal.ServerTransport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
@@ -9,18 +14,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.util.AwaitToRun;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes a Ratis server. {@code SegmentedRaftLog.close} joins its cache eviction thread while it holds the lock that
- * this thread may be waiting for, so that thread is stopped first.
+ * Closes a Ratis server, which can hang in two ways. {@code SegmentedRaftLog.close} joins its cache eviction thread while
+ * it holds the lock that this thread may be waiting for, so that thread is stopped first. And gRPC misses a connection that
+ * it accepts as it shuts down, but waits for it, so the remaining connections are closed repeatedly.
  */
 final class RatisShutdown {
     private static final Logger LOG = LoggerFactory.getLogger(RatisShutdown.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
     private RatisShutdown() {}
 
@@ -37,13 +44,15 @@ final class RatisShutdown {
                 throw new UncheckedIOException(e);
             }
         };
-        boolean closed = CompletableFuture.runAsync(
+        CompletableFuture<Boolean> closed = CompletableFuture.runAsync(
                         shutdown,
                         task -> Thread.ofPlatform().daemon().name("raft-close").start(task))
                 .thenApply(_ -> true)
-                .completeOnTimeout(false, TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                .join();
-        if (!closed) {
+                .completeOnTimeout(false, TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        while (closed.copy().completeOnTimeout(false, RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS).thenApply(_ -> !closed.isDone()).join()) {
+            closeConnections(server);
+        }
+        if (!closed.join()) {
             Thread.getAllStackTraces()
                     .forEach((thread, stack) ->
                             LOG.error("thread [{}] is {} at {}", thread.getName(), thread.getState(), List.of(stack)));
@@ -59,12 +68,27 @@ final class RatisShutdown {
             // The server failed to start before it opened its log.
             return;
         }
+        ((AwaitToRun) readField(log, "cacheEviction")).close();
+    }
+
+    private static void closeConnections(RaftServer server) {
+        for (Object grpcServer : ((Map<?, ?>) readField(GuardedRpcType.getServices(server), "servers")).values()) {
+            List<?> transports;
+            synchronized (readField(grpcServer, "lock")) {
+                transports = List.copyOf((Collection<?>) readField(grpcServer, "transports"));
+            }
+            transports.forEach(transport -> ((ServerTransport) transport).shutdownNow(Status.UNAVAILABLE));
+        }
+    }
+
+    /** Returns a private field of an object of Ratis or its gRPC. */
+    static Object readField(Object owner, String name) {
         try {
-            Field field = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+            Field field = owner.getClass().getDeclaredField(name);
             field.setAccessible(true);
-            ((AwaitToRun) field.get(log)).close();
+            return Objects.requireNonNull(field.get(owner));
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("this version of Ratis has no field SegmentedRaftLog.cacheEviction", e);
+            throw new LinkageError("this version of Ratis has no field " + owner.getClass().getSimpleName() + "." + name, e);
         }
     }
 }
