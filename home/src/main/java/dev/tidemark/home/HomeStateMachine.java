@@ -50,6 +50,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private final TermListener termListener;
     private final ProposedRecords proposedRecords = new ProposedRecords();
     private volatile AppliedState applied;
+    private volatile boolean recovered;
     private boolean leading;
 
     HomeStateMachine(
@@ -93,7 +94,8 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         applied = new AppliedState(
                 position, batch.lastSeqNo(), Objects.requireNonNullElse(batch.tick(), previous.tick()), catalog);
         writer.submitUpdate(new StoreUpdate(applied, batch, entry.deltasBySeqNo(), proposedRecords.takeRecords(entry)));
-        if (!leading) {
+        // Earlier, the shadow leader and its compilations would take a third of the CPU time of the catch-up.
+        if (recovered && !leading) {
             var _ = shadowLeader.offerEntry(applied, entry);
         }
     }
@@ -133,6 +135,11 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     @Override
     public void requestFlush() {
         writer.requestFlush();
+    }
+
+    @Override
+    public void onRecovered() {
+        recovered = true;
     }
 
     @Override

@@ -6,14 +6,11 @@ import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
 import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -76,20 +73,9 @@ public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCanc
                 if (offset > 0 && offset % SYNC_INTERVAL_BYTES == 0) {
                     output.getFD().sync();
                 }
-                output.write(awaitChunk(chunks.remove()));
+                output.write(BlockingFutures.awaitResult(chunks.remove()));
             }
             output.getFD().sync();
-        }
-    }
-
-    private static byte[] awaitChunk(Future<byte[]> chunk) throws IOException {
-        try {
-            return chunk.get();
-        } catch (ExecutionException e) {
-            throw IOUtils.rethrowAlways(Objects.requireNonNull(e.getCause()));
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the copy was interrupted");
         }
     }
 

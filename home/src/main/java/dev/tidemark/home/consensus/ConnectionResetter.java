@@ -1,7 +1,6 @@
 package dev.tidemark.home.consensus;
 
 import java.io.IOException;
-
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -61,6 +60,6 @@ final class ConnectionResetter {
         } catch (IOException | RuntimeException e) {
             // The server may be closing.
             LOG.debug("cannot reset the connections to member {}: {}", member, e.toString());
-        } 
+        }
     }
 }

@@ -10,6 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -28,6 +32,7 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
     static final long OPEN = Long.MAX_VALUE;
 
     private static final Logger LOG = LoggerFactory.getLogger(LogSegmentFile.class);
+    private static final int MAX_SCAN_THREAD_COUNT = 6;
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
 
     /** The valid prefix of a segment. */
@@ -66,6 +71,7 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
      * @throws CorruptFileException if any other entry after {@code durable} is unreadable
      */
     static void alignSegments(List<LogSegmentFile> segments, LogPosition durable) throws IOException {
+        List<Scan> scans = scanSegments(segments, durable);
         int obsoleteCount = 0;
         long nextIndex = durable.index() + 1;
         boolean continuesDurable = false;
@@ -80,7 +86,7 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
                 obsoleteCount = i;
                 continuesDurable = segment.firstIndex == durable.index() + 1;
             }
-            Scan scan = segment.scanEntries(durable);
+            Scan scan = scans.get(i);
             nextIndex = scan.nextIndex;
             continuesDurable |= scan.containsDurablePosition;
             if (scan.error == null) {
@@ -121,6 +127,21 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
             }
         }
         return -1;
+    }
+
+    /** In parallel, because a node that starts has idle cores, and falls further behind meanwhile. */
+    private static List<Scan> scanSegments(List<LogSegmentFile> segments, LogPosition durable) throws IOException {
+        List<Callable<Scan>> tasks = segments.stream()
+                .<Callable<Scan>>map(segment -> () -> segment.scanEntries(durable))
+                .toList();
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                Math.min(Runtime.getRuntime().availableProcessors(), MAX_SCAN_THREAD_COUNT))) {
+            List<Scan> scans = new ArrayList<>();
+            for (Future<Scan> scan : tasks.stream().map(threads::submit).toList()) {
+                scans.add(BlockingFutures.awaitResult(scan));
+            }
+            return scans;
+        }
     }
 
     private Scan scanEntries(LogPosition durable) throws IOException {

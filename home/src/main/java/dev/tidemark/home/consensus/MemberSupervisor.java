@@ -232,6 +232,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
                 && driver.getAppliedPosition().compareTo(catchUpTarget) >= 0) {
             LOG.info("member {} has recovered at {}", current.getIdentity().id(), driver.getAppliedPosition());
             recovered = true;
+            driver.reportRecovery();
             stopRecovery();
         }
         if (following != current.pollCurrent()) {

@@ -1,19 +1,19 @@
 package dev.tidemark.home.consensus;
 
-import java.util.Map;
-import java.util.Collection;
-import java.util.Objects;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.internal.ServerTransport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.internal.ServerTransport;
 import org.apache.ratis.util.AwaitToRun;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +49,10 @@ final class RatisShutdown {
                         task -> Thread.ofPlatform().daemon().name("raft-close").start(task))
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-        while (closed.copy().completeOnTimeout(false, RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS).thenApply(_ -> !closed.isDone()).join()) {
+        while (closed.copy()
+                .completeOnTimeout(false, RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(_ -> !closed.isDone())
+                .join()) {
             closeConnections(server);
         }
         if (!closed.join()) {
@@ -88,7 +91,8 @@ final class RatisShutdown {
             field.setAccessible(true);
             return Objects.requireNonNull(field.get(owner));
         } catch (ReflectiveOperationException e) {
-            throw new LinkageError("this version of Ratis has no field " + owner.getClass().getSimpleName() + "." + name, e);
+            throw new LinkageError(
+                    "this version of Ratis has no field " + owner.getClass().getSimpleName() + "." + name, e);
         }
     }
 }

@@ -27,6 +27,9 @@ public interface ReplicatedStateMachine {
     /** Asks for {@link #getDurablePosition} to advance soon to the last applied entry. Concurrent and non-blocking. */
     void requestFlush();
 
+    /** This node has applied everything that was committed before its start. Concurrent and non-blocking. */
+    default void onRecovered() {}
+
     /** This node leads {@code term}, and every entry of an earlier term has been applied. */
     void onLeadershipGained(long term);
 

@@ -44,6 +44,10 @@ final class StateMachineDriver {
         return stateMachine.getDurablePosition();
     }
 
+    void reportRecovery() {
+        stateMachine.onRecovered();
+    }
+
     void requestFlush() {
         stateMachine.requestFlush();
     }

@@ -169,8 +169,8 @@ final class Database implements AutoCloseable {
 
     /** Does the part of a write that is independent of earlier writes. */
     EncodedUpdates encodeUpdates(List<StoreUpdate> updates) throws RocksDBException {
-        EncodedUpdates encoded =
-                EncodedUpdates.encodeUpdates(updates, indexId -> dictionaries.findCodec(indexId, options.read), this::encodeBatch);
+        EncodedUpdates encoded = EncodedUpdates.encodeUpdates(
+                updates, indexId -> dictionaries.findCodec(indexId, options.read), this::encodeBatch);
         for (EncodedUpdates.Change change : encoded.changes()) {
             if (change.source() != null) {
                 sourceCache.addValue(change.source());

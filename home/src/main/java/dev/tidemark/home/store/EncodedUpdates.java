@@ -22,7 +22,11 @@ import org.rocksdb.RocksDBException;
  * @param plainBytesByIndex the size of the sources that were encoded without a dictionary
  */
 record EncodedUpdates(
-        AppliedState state, List<Catalog> catalogs, List<Change> changes, byte[] writeBatch, Map<Long, Long> plainBytesByIndex) {
+        AppliedState state,
+        List<Catalog> catalogs,
+        List<Change> changes,
+        byte[] writeBatch,
+        Map<Long, Long> plainBytesByIndex) {
     /** Finds the codec of an index. */
     interface CodecSource {
         SourceCodec findCodec(long indexId) throws RocksDBException;
@@ -42,7 +46,8 @@ record EncodedUpdates(
             @Nullable SourceDelta delta,
             @Nullable DocumentRecord base) {}
 
-    static EncodedUpdates encodeUpdates(List<StoreUpdate> updates, CodecSource codecSource, BatchEncoder batchEncoder) throws RocksDBException {
+    static EncodedUpdates encodeUpdates(List<StoreUpdate> updates, CodecSource codecSource, BatchEncoder batchEncoder)
+            throws RocksDBException {
         Map<DocumentKey, LastRecords> documents = collectLastRecords(updates);
         List<Change> changes = new ArrayList<>(documents.size());
         Map<Long, SourceCodec> codecs = new HashMap<>();
@@ -73,7 +78,8 @@ record EncodedUpdates(
                 catalogs.add(update.state().catalog());
             }
         }
-        return new EncodedUpdates(updates.getLast().state(), catalogs, changes, batchEncoder.encodeBatch(changes), plainBytesByIndex);
+        return new EncodedUpdates(
+                updates.getLast().state(), catalogs, changes, batchEncoder.encodeBatch(changes), plainBytesByIndex);
     }
 
     private static Map<DocumentKey, LastRecords> collectLastRecords(List<StoreUpdate> updates) {
