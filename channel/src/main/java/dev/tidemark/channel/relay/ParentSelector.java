@@ -1,5 +1,6 @@
 package dev.tidemark.channel.relay;
 
+import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.channel.stream.ProgressTracker;
 import dev.tidemark.channel.stream.Subscriber;
@@ -42,6 +43,7 @@ final class ParentSelector {
     private final SegmentLog log;
     private final Subscriber subscriber;
     private final String self;
+    private final boolean prefersFollowers;
 
     private final ProgressTracker peerProgress;
     private final ProgressTracker logNodeProgress;
@@ -67,6 +69,7 @@ final class ParentSelector {
         this.upstreamProgress = new ProgressTracker(context.loop());
         this.subscriber = subscriber;
         this.self = context.node().name();
+        prefersFollowers = context.settings().get(ChannelSettings.PREFER_FOLLOWERS);
         warmUpStartNanos = context.loop().getNanoTime();
         selectionNanos = warmUpStartNanos;
         leaderSeenNanos = warmUpStartNanos;
@@ -79,6 +82,14 @@ final class ParentSelector {
     /** Returns whether a reachable source has a history that conflicts with this relay's. */
     boolean hasHistoryMismatch() {
         return historyMismatch;
+    }
+
+    /** Returns whether the relay reaches the leader, and a follower is its parent only by preference. */
+    boolean bypassesLeader() {
+        return prefersFollowers
+                && upstreams.stream()
+                        .anyMatch(source -> source.address().role() == Role.LOG
+                                && source.status().upstream().leader());
     }
 
     /** Returns the reachable sources that share this relay's history, nearest first. */
@@ -225,7 +236,7 @@ final class ParentSelector {
         List<Source> logNodes = listCompatibleSources(context.getTopology().listLogNodes(), Role.LOG);
         Stream<Source> direct = logNodeProgress.selectCurrent(logNodes, 0, nowNanos).stream()
                 .sorted(Comparator.comparing(
-                                (Source source) -> !source.status().upstream().leader())
+                                (Source source) -> source.status().upstream().leader() == prefersFollowers)
                         .thenComparing(preferParent(parent)));
         Stream<Source> detours = listCompatibleSources(listRemoteRelays(), Role.RELAY).stream()
                 .filter(this::isDetour)

@@ -280,7 +280,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         }
         return new Upstream(
                 above.connected(),
-                above.reachesLeader(),
+                above.reachesLeader() || (parent.address().role() == Role.LOG && selector.bypassesLeader()),
                 !isPeer(parent.address()),
                 selector.getAccess(),
                 List.copyOf(path),

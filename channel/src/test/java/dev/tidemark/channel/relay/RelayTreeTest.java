@@ -44,6 +44,18 @@ class RelayTreeTest {
         assertThat(shard.getGapCount()).isZero();
     }
 
+    @Test
+    void pullsFromTheLeaderOnlyWithoutFollowersIfItPrefersThem() {
+        SimulatedChannel channel =
+                new SimulatedChannel(1, Map.of("channel.prefer_followers", "true"), 3, "eu").startNodes();
+        for (String expectedParent : List.of("home-2", "home-3", "home-1")) {
+            channel.runWrites(Duration.ofSeconds(2));
+            channel.waitUntil(() -> channel.isCurrent("eu-3"), SECOND);
+            assertThat(channel.getLink("eu-1").parentNode()).isEqualTo(expectedParent);
+            channel.killNode(expectedParent);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"eu-1", "eu-2", "eu-3", "home-1"})
     void failsOverFromPausedNodeAndReturnsOnlyToTheLeader(String node) {
