@@ -4,7 +4,7 @@
 The whole-cluster simulation ran one region with 16 shards, two replicas per index node, three relays and 20 gateways, at the
 default timers. Every message was encoded and counted for 5 s. Counts and bytes are deterministic. CPU is the time of the
 relay's events and of encoding, without decoding, system calls or TLS, on a busy machine. The write rate was a few dozen a
-second, so the data stream below is arithmetic. Nothing here was measured on real processes.
+second, so the data stream below is arithmetic. The later sections have real processes.
 
 ## Per voting relay
 | | 40 index nodes, before | after | 200 index nodes, before | after |
@@ -47,7 +47,7 @@ altogether. It was not built, because home's flow control and rebuild monitor re
 ## What remains, by arithmetic
 | what | growth | at 200 index nodes and 20 gateways per region, 1,000 nodes in all |
 | --- | --- | --- |
-| Shard streams, uncompressed | writes x copies | 30,000 writes/s of 900 B are 27 MB/s per copy: 45 MB/s per relay with 5 copies, 225 MB/s with 25. Each subscription filters and encodes by itself, although the copies of a shard get the same records. Leaf relays divide this, and nothing else in this table. |
+| Shard streams, uncompressed | writes x copies | 30,000 writes/s of 900 B are 27 MB/s per copy: 45 MB/s per relay with 5 copies, 225 MB/s with 25. Leaf relays divide this, and nothing else in this table. |
 | Frames and credits | subscriptions | Up to 100 frames and 40 credits a second each: 19,000 messages/s per relay, without leaf relays. |
 | Source polls | index nodes x relays | 2,000/s at every relay, leaf relays included. |
 | Replica reports | replicas | 4,000/s at each voter. |
@@ -56,5 +56,72 @@ altogether. It was not built, because home's flow control and rebuild monitor re
 | Reports at the leader | replicas of all regions | 75 a second, 1.3 MB/s. Home sends no more. |
 | A catalog record | nodes x subscriptions | It is in every shard's stream: 400 x 120 KB = 48 MB per region and change. |
 
-The shard streams are the next limit. They are sent from the voters' event loops too, because a shard chooses among all
-relays of its region evenly.
+## Shard streams at a relay
+
+In the [fault campaign](fault-campaign.md), one relay ended up with all 79 subscriptions, and the shards that were behind each decoded the whole
+stream. With 15 copies of each shard, a relay also sends 115 MB/s from the thread that answers the searches' exchanges.
+
+| change | reason |
+| --- | --- |
+| A frame is encoded once per hash range | Partial frames now leave on one timer, so the copies of a shard get the same intervals. |
+| Shards that are behind share reads, and a cache of up to 128 MB of decoded batches | The leading shard pays for the decoding, so those near it catch up with it and stay with it. |
+| The read point has its own event loop | It was already coupled to the log by three calls only. |
+| An index node has one assigned relay, and returns to it 5 to 10 s after a restart | The random choice was never revised, so every failure left the load more uneven. |
+| Three or more leaf relays take all shard streams | Fewer would have less capacity than the voters that they replace. |
+
+[`RelayFanOut.java`](RelayFanOut.java) feeds three real relay processes 30,000 writes/s over TLS, and subscribes whole copies of 6 shards to one of them, which
+has 3 cores. Five copies on one relay stand for 15 in a region. Then three more copies start 15 s behind, at the same position. CPU
+leaves out the compiler. The machine was shared, at a load of 30 to 50; the runs alternated.
+
+| | before, three runs | after |
+| --- | --- | --- |
+| Cores, 1 copy | 0.47, 0.43, 0.44 | 0.46, 0.49, 0.60 |
+| Cores, 5 copies | 0.85, 0.60, 0.55 | 0.67, 0.63, 0.62 |
+| p99 of a request to the read point, 1 copy | 6.5, 5.1, 6.0 ms | 6.5, 5.8, 10.2 ms |
+| The same, 5 copies | 19, 11, 93 ms | 8.2, 6.2, 7.0 ms |
+| Time for 18 shards to catch up | 24.5, 12.3, over 40 s | 2.9, 6.7, 7.5 s |
+| The relay's CPU time meanwhile | 60, 29, over 32 s | 6, 16, 18 s |
+
+A first pair under the profiler went the other way in steady state: 0.51 cores and 6.9 ms before, 0.80 and 12.5 ms after. It caught up in 12.9 and 6.2 s.
+
+- **Sharing the frames gained nothing that these runs can show.** A copy costs about 0.04 cores either way, and a relay about 0.4 before its first. We
+  had guessed that encoding was the cost of a copy; the thread times point to the transport, with its TLS and copying.
+- **The gain is in replay,** and this is its best case. Shards more than about 4 s apart share nothing.
+- The changes were measured together. Only the separate loop acts on the request's latency directly, and only the shared reads on the replay.
+- **Compression was not built.** On 100 KB of listings, zstd level 1 gives 2.2:1 at 150 to 240 MB/s, and level -1 gives 1.5:1 at 260 to 360 MB/s. Level 1
+  would cost each relay 0.1 to 0.15 cores and each copy 0.03 or more for decompression, to save half of 0.04 per copy. It would pay only where the network is the limit.
+
+## 1,003 nodes in the simulation
+
+Five regions, each with three voting relays, at the default timers and a few dozen writes a second. The index started with two copies,
+and the replica count was then raised. Every checker passed.
+
+| | 203 nodes | 1,003 nodes |
+| --- | --- | --- |
+| Per region: index nodes, gateways, leaf relays | 33, 4, 0 | 174, 20, 3 |
+| Shards x copies | 6 x 15 | 16 x 22 |
+| Growth from two copies, with nearly empty shards | 3.9 s | 3.9 s |
+| Replica reports, per voter | 730/s | 3,240/s |
+| Source polls, per relay | 380/s | 1,780/s |
+| Size of a status | 4.4 KB | 16 KB |
+| Reports at the leader | 0.33 MB/s | 1.2 MB/s |
+| Catalog | 23 KB | 109 KB |
+
+Nothing grew faster than the node count. The simulation has no CPU cost, so it says nothing about lag under load.
+
+## Real nodes on five cores
+
+The nodes of a region shared one JVM, and used real sockets without TLS. One run each.
+
+| | 43 nodes, one region | 203 nodes, five regions, `timer_scale: 5` |
+| --- | --- | --- |
+| Start to green | 12 s | 20 s (52 s with the optimizing compiler) |
+| Idle CPU | 1.7 cores: 0.04 per node | 1.8 cores |
+| Threads and descriptors per node | 49 and 57 | 50 and 65 |
+| Under `bench` at 50 writes/s | Lag p50 122 ms, maximum 533 ms; no violation | **Saturated:** lag up to 55 s, and most probes failed; no wrong answer |
+
+So 200 nodes form a cluster, but their lag needs separate machines. The control connections' thread is the largest idle cost.
+
+Growing one region from 3 to 15 processes and from 2 to 10 copies took 86 s, with 200,000 listings and 1,000 writes/s. Of the 48 copies, 21 came from
+new nodes, and `verify` was clean. The cores were saturated, lag reached 14 s and some searches got 503, so **lag during
+growth has not been measured.** Two runs at 300 writes/s, to 9 processes, saturated them too.
