@@ -13,6 +13,7 @@ import dev.tidemark.home.leader.LeaderWarmUp;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.PrefetchingReader;
 import dev.tidemark.home.store.RocksLibrary;
 import dev.tidemark.home.store.StoreScrubber;
 import dev.tidemark.home.verify.HomeVerifyService;
@@ -75,7 +76,11 @@ public final class HomeRole implements AutoCloseable {
         scrubber = new StoreScrubber(store, context.settings().get(HomeSettings.SCRUB_INTERVAL));
         CommitTimeline timeline = new CommitTimeline(context.loop().getNanoTime());
         leaderService = new LeaderService(
-                context, sequencerLoop, store, timeline, () -> findLog().flatMap(ReplicatedLog::findLeader));
+                context,
+                sequencerLoop,
+                new PrefetchingReader(store),
+                timeline,
+                () -> findLog().flatMap(ReplicatedLog::findLeader));
         backfillService = new BackfillService(context, store);
         verifyService = new HomeVerifyService(context.endpoint(), store);
         stateMachine = new HomeStateMachine(context, store, channel, timeline, new TermForwarder());

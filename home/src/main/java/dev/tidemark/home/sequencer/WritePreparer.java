@@ -2,6 +2,7 @@ package dev.tidemark.home.sequencer;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.write.ParsedWrite;
@@ -72,6 +73,9 @@ final class WritePreparer {
     /** Prepares a non-empty prefix of {@code items}. */
     PreparedWrites prepareWrites(List<PendingRequest.Item> items, WriteSchema schema) {
         PreparedWrites prepared = new PreparedWrites(schema);
+        if (store.isPrefetchUseful()) {
+            items.stream().skip(1).forEach(item -> prefetchDocument(item.getOperation(), schema));
+        }
         long loadedBytes = 0;
         for (int index = 0; index < items.size() && loadedBytes < MAX_LOADED_BYTES; index++) {
             WriteOperation operation = items.get(index).getOperation();
@@ -86,5 +90,16 @@ final class WritePreparer {
             }
         }
         return prepared;
+    }
+
+    private void prefetchDocument(WriteOperation operation, WriteSchema schema) {
+        try {
+            DocumentKey key = new DocumentKey(schema.getIndexId(operation.indexName()), operation.id());
+            if (recentWrites.findState(key) == null) {
+                store.prefetchDocument(key, operation.type() == WriteOperation.Type.UPDATE);
+            }
+        } catch (ApiException _) {
+            // The index does not exist, which parsing reports in the operation's result.
+        }
     }
 }

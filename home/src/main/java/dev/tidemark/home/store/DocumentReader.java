@@ -7,4 +7,12 @@ public interface DocumentReader {
 
     /** Blocks for the lookup. Throws status 503 if the store is corrupt. */
     DocumentState readDocument(DocumentKey key, boolean withSource);
+
+    /** Returns whether enough lookups wait for the disk that {@link #prefetchDocument} saves more than it costs. */
+    default boolean isPrefetchUseful() {
+        return false;
+    }
+
+    /** Announces a lookup, so that its blocks can be read meanwhile. Does not block, and may do nothing. */
+    default void prefetchDocument(DocumentKey key, boolean withSource) {}
 }

@@ -23,6 +23,11 @@ public final class WriteSchema {
         return catalog.seqNo();
     }
 
+    /** Throws status 404 for an unknown index. */
+    public long getIndexId(String indexName) {
+        return getIndexRules(indexName).getIndexId();
+    }
+
     int getMaxIdBytes() {
         return maxIdBytes;
     }

@@ -71,6 +71,20 @@ class SequencerTest {
         assertThat(home.getApplied().seqNo()).isGreaterThan(1L << 32);
     }
 
+    @Test
+    void announcesTheLookupsThatFollowTheFirst() {
+        SimulatedHome home = new SimulatedHome(1, Map.of());
+        home.createIndex(INDEX_NAME, "");
+        WriteResponse response = home.call(new WriteRequest(List.of(
+                createUpdate("first", "{'doc':{}}"),
+                createUpdate("updated", "{'doc':{}}"),
+                new WriteOperation(WriteOperation.Type.DELETE, "missing", "unknown", new byte[0], null),
+                new WriteOperation(WriteOperation.Type.DELETE, INDEX_NAME, "deleted", new byte[0], null))));
+
+        assertThat(response.results()).hasSize(4);
+        assertThat(home.prefetches).containsExactly("updated true", "deleted false");
+    }
+
     private static Map<Integer, DocumentRecord> checkDocumentHistories(List<LogRecord> records) {
         Map<Integer, DocumentRecord> recordsByNumber = new HashMap<>();
         Map<String, List<String>> fieldsById = new HashMap<>();

@@ -58,6 +58,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     final List<Batch> committedBatches = new ArrayList<>();
     final List<Long> commitNanos = new ArrayList<>();
 
+    /** Each announced lookup, as its id and whether it includes the source. */
+    final List<String> prefetches = new ArrayList<>();
+
     /** While true, nothing commits, as for a leader that is cut off and does not know it. */
     boolean isolated;
 
@@ -242,6 +245,16 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         return storedBatchCount == 0
                 ? 0
                 : committedBatches.get(storedBatchCount - 1).lastSeqNo();
+    }
+
+    @Override
+    public boolean isPrefetchUseful() {
+        return true;
+    }
+
+    @Override
+    public void prefetchDocument(DocumentKey key, boolean withSource) {
+        prefetches.add(key.id() + " " + withSource);
     }
 
     @Override
