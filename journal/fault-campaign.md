@@ -96,10 +96,19 @@ the scheduled time, and had 0.9% over 3 s, with a maximum of 10.8 s.
 | 7.5 s and 7.3 s | The leader failed while one follower was still catching up after its own fault, and writes stopped for 7 s. In the first case that follower was 3,500 entries behind, 7 s after it had been reported as recovered. | Inferred from the logs: the new leader commits nothing until that follower has its log, so the last acknowledged writes get no tick. |
 | 3.1 to 3.3 s, in three periods of 15 s | The leader was paused within seconds of a fault of a relay, in the same or another region. | Not diagnosed. |
 
-### What to do next
-1. That follower had copied about 310 entries a second, under three times the live rate, after a checkpoint that left it 49 s
-   behind. Speed that up, or send a second checkpoint. Also report a log node as recovering until it is near the leader's commit
-   index, not just past its floor, so that green means that the next fault is covered.
-2. Diagnose the leader's pause beside a relay's fault.
-3. Flow control refused 403,000 writes, and in run 1 took 10 s to recover from a stall of 2 s.
-4. Place replicas by load or cores, then repeat run 2's layout. A run of this size costs about 100 core-hours.
+What was found afterwards is in [failover.md](failover.md), [flow-control.md](flow-control.md) and [placement.md](placement.md).
+The 403,000 refused writes, which we had blamed on flow control, fell in the two periods without a leader.
+
+### Run 4, `b863f65`: a disk fills
+The layout of runs 1 and 2 again, with weights, the same seeds, and a gateway of its own for the bulk writers
+([test-changes.md](test-changes.md)). We stopped it after 455 s, before the audit's checks. Until then `bench` had counted no violation
+in its running checks, and each leader fault had cost under a second of `lag_ms` at home.
+
+`ap` lost both copies of most shards, answered 503 for a minute and fell 27 s behind. One of its two large index nodes had been
+emptied during the rebuild. The other, which held 7 of the same 10 shards, then served eleven peer copies at once. Each pinned a whole
+commit while merges replaced it, and the node's 8 GiB disk filled. We had expected the weights to cure run 2; they
+concentrated the replicas on two nodes instead. Three more things showed:
+
+- The balancer moved replicas about 26 times, because a down node and each rebuild of the audit's index changed the totals.
+- A log node needed over 30 s to catch up after an old disk or a 17 s outage. Health now says so, and the driver skipped those slots.
+- A partition, which the driver does not gate on health, hit `us-west` while it was yellow.
