@@ -22,7 +22,7 @@ The host withheld much CPU time during the first two.
 
 ## Decision
 
-100 ms stays the default.
+100 ms stays the default. Under load, ticks now come after half of it ([write-latency.md](write-latency.md)).
 
 - 50 ms saves about 28 ms at the median and 50 ms at p99, for about 20% more CPU per write at this rate. It suits a
   deployment whose farthest region is just over its lag target.
