@@ -90,7 +90,7 @@ The causes come from reading the code, not from profiles.
 | gap | cause | state |
 | --- | --- | --- |
 | `range` aggregation, 4x | Every document was compared with every range. | Fixed between the two runs. |
-| Wide `terms` aggregation, 12x | Terms were decoded in document order, one compressed block each; changing that gained at most a quarter. Buckets are keyed by strings, and exact counts make each node send all of its buckets when many tie. OpenSearch counts by ordinal and approximates. | Open |
-| `search_after`, oldest first and keyword sorts, 3 to 5x; distance sort, 2x | Too few documents are skipped: their time is that of one pass over a column. | Open |
+| Wide `terms` aggregation, 12x | Terms were decoded in document order, one compressed block each; changing that gained at most a quarter. Buckets are keyed by strings, and exact counts make each node send all of its buckets when many tie. OpenSearch counts by ordinal and approximates. | [3 to 8 times faster since](search-peak.md) |
+| `search_after`, oldest first and keyword sorts, 3 to 5x; distance sort, 2x | Too few documents are skipped: their time is that of one pass over a column. | [Fixed since](search-peak.md), except for the distance sort |
 | `refresh=true`, 7x | It waits for the next tick, which a client that writes in a loop has just missed. OpenSearch refreshes at once. | Open; a tick on demand would let one client raise every region's cost. |
 | Get and single writes, about 2 ms more | An exchange with the relays and a call to an index node; a Raft commit on three nodes. | By design |
