@@ -35,7 +35,8 @@ server binds later, on another thread. Until then the kernel can assign the port
 `TestPorts` now reserves ports outside the ephemeral range. A liveness bug in recovery or election is not excluded; if the
 timeout recurs, the nodes' logs are now in `home/target/surefire-reports`. Six later runs with other seeds and 12 faults
 each, with three and five nodes at a load of about 100 on 32 cores, all passed, and a reading of `LogRecovery` found no state
-that waits forever.
+that waits forever. A Raft server could also hang for 60 s when it was closed while peers dialed it, which a rejoining node does
+([disk-faults.md](disk-faults.md)). That fits too, and is fixed, but nothing shows that it was the cause.
 
 ## A race in `CatchUpIT`
 The next complete run took 21:29 and failed only in this class. One test limits a rebuild to 10 kbit/s, writes ten times
@@ -56,4 +57,5 @@ It took 16 minutes on 32 cores, and two classes failed. Neither test was changed
   a new one kept indexing. The pools now start all threads at once.
 - **`BackupIT`** wipes home. The log nodes needed 7 s to found the new group, so after 3 s an empty relay of home took the old history
   through another region, and home's own region could not show the new index. An empty relay at home now takes no such
-  detour. The cause is from the logs; no directed test forces this race.
+  detour. `RelayTreeTest` now forces the race. The rule cannot be part of the history check: empty peers and log nodes
+  that have not started have no history to object with.

@@ -34,6 +34,9 @@ and were not reproduced without their fix.
 | A snapshot that ends just before the leader's first entry is "already installed" forever | The leader asks for one entry more | none |
 | Wake-ups of the appender can be lost; followers learn of a commit only with the next entry or heartbeat | A 10 ms bound on the wait; an immediate heartbeat | none |
 | `SegmentedRaftLog.close` deadlocks with its cache eviction thread | `RatisShutdown` stops that thread first, by reflection | `LogFaultSequenceTest`, by chance |
+| gRPC waits forever for a connection that it accepts during its shutdown | `RatisShutdown` closes the remaining ones, by reflection | `RatisShutdownTest` |
+| After a partition, the connections wait out TCP's retransmission backoff | `ConnectionResetter` replaces them, by reflection | `ReplicatedLogTest` |
+| A request's commit index is capped at its last entry | Health uses the members' commit indexes that come with it | none |
 
 The guard is a custom RPC type around gRPC. A server interceptor plus the election pause was the first plan, but a paused
 follower that times out becomes a candidate without an election thread, and stays one when it is resumed.

@@ -62,8 +62,9 @@ One limit remains: a replica whose write fails closes its readers, so a shard wh
 ## A log node that did not halt, and a server that did not close
 
 On two cores, `DiskFaultIT` failed once in three runs. A node found a damaged table file as it started, and closed its Raft
-server moments after starting it. The close did not end within its 60 s. **That hang is not explained**; the timeout now logs
-every thread's stack.
+server moments after starting it. The close did not end within its 60 s. The timeout now logs
+every thread's stack. A SIGTERM just after a start later reproduced the hang once: gRPC waited for a connection that it had accepted
+as it shut down, and had not closed. `RatisShutdownTest` forces that, and fails without the fix.
 
 The timeout should have halted the process, but the node ran on without its log. Ratis's `ExitUtils` installs its own
 default handler of uncaught exceptions, and with `System.exit` disabled that handler only logs. So no uncaught exception had

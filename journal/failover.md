@@ -101,3 +101,76 @@ election skips the pre-vote, so a follower that is cut off would depose a health
 WAN relay killed, 628 ms with it paused, and 1,116 and 1,007 ms with its link to home cut; it was 280 ms without a fault.
 
 Not measured: failover at 30,000 writes/s. The warm-up only loads classes, so a new leader still starts on interpreted code.
+
+## Under load, on separate machines
+
+The third campaign ([fault-campaign.md](fault-campaign.md)) ran at 30,000 writes/s. These are all its seconds with a lag over 2 s in
+`bench`'s CSV, matched against the fault, relay and CPU logs.
+
+| seconds | lag, s | cause |
+| --- | --- | --- |
+| 3-6, 106-110, 244-250, 548-552, 650-654 | 3.2 to 3.7 | A new leader on uncompiled code. It was elected in 0.1 to 0.7 s, but then used 6 to 7 of its 8 cores for 5 s, against 3.5 later. |
+| 38-40 | 2.9 | The same, after an election of 1.4 s: the other follower was 500 entries behind. |
+| 175, 649-651, 685, 755 | 2.1 to 3.3 | A stream on cold TCP connections, after a relay's or the leader's fault. The first two had both, so two cold starts. |
+| 189-190, 250-255 | 2.5 to 3.5 | The WAN copy went back to a relay that had just returned, on cold connections. Its peer let go at the first heartbeat. |
+| 176-183, 346-353 | to 7.0 | Beside a leader's fault, writes were sent to a paused gateway. `bench` counts from their scheduled time. |
+| 191-192, 256-258 | 2.0 to 2.6 | Acknowledgements of 1.3 to 1.9 s: flow control after those stalls ([flow-control.md](flow-control.md)). |
+| 312-316 | 10.8 | The leader was paused while a follower was catching up after a checkpoint. |
+| 377-386 | 10.2 | The leader was killed 11 s after a follower's partition of 18 s had ended. The time that it then needed fits a follower that had received almost nothing since, as TCP's retransmission backoff predicts. |
+
+### Cold connections
+The WAN emulator is a proxy without slow start, so no local test could show this. `failover-cold-stream.py` delays packets on a
+TUN device instead, under the kernel's own BBR. With the real transport on that device, 7.5 MB/s started on connections that had been
+idle, 250 ms behind, at a round trip of 250 ms. The longest delay of a frame in ms, three runs each; the least possible is 375:
+
+| build | MTU 1,500 | MTU 60,000, as in the campaign |
+| --- | --- | --- |
+| Before: one of four connections open | 2,019, 2,020, 2,044 | 1,689, 1,921, 3,039 |
+| All four open, receive window raised | 1,539, 1,548, 1,560 | 841, 855, 885 |
+| And primed with padding | 459, 475, 537 | 434, 446, 448 |
+
+In the script alone, one run each, four open connections without the raised window gained nothing at the large MTU (2,219), and
+padding without it left 817. Only log nodes send padding: between all relays it would be sent just when a detour needs the link. So a
+detour through another region still starts in the second row. Padding relies on BBR, which keeps an idle connection's window; CUBIC
+forgets it unless `net.ipv4.tcp_slow_start_after_idle` is 0. That was not measured.
+
+The WAN copy now stays with the relay that has it. The first version deadlocked in 3 of 1,000 seeds: a relay whose parent had become
+useless no longer saw itself as pulling, while its peers still did and waited for it.
+
+### A cold leader
+`ShadowLeader` repeats a follower's first 300,000 real writes. Log nodes and one gateway shared five cores, at 12,000 writes/s, and
+the leader was killed. Alternately with and without it:
+
+| | with | without |
+| --- | --- | --- |
+| CPU seconds of the new leader's workers in the first 3 s | 1.6, 1.0, 1.2 | 2.3, 3.1, 2.9 |
+| Slowest write of the first second, ms | 1,343, 793, 952 | 1,290, 1,326, 1,107 |
+| Of the second | 679, 43, 155 | 971, 1,289, 741 |
+| Of the third | 258, 46, 41 | 630, 707, 555 |
+| Writes resumed after, ms | 740, 675, 766 | 744, 775, 730 |
+
+At 20,000 writes/s those cores were saturated before the fault, with either build. Ratis's leader side and the transport are still cold.
+
+Gateways also resent every waiting write, with its body, every 25 ms while there was no leader. In the 7 s without one, the elected
+node used 3.5 cores, kernel included, and committed nothing. One write now leaves per 10 ms until a leader answers. Its own gain was not measured.
+
+### Catching up
+The first guess was a slow appender. But on one machine a cold follower copied 2,500 entries/s, or 150 MB/s, so the campaign's 310
+to 540 were not Ratis's limit. The resent writes explain the periods without a leader at best; the rest is not explained. What
+decides when a follower is current is the store's one writer thread. Replaying 1.8 million writes into an empty store, in thousands a second:
+
+| before | write batches built by the encoders | and groups of 16 MiB in a backlog, not 4 |
+| --- | --- | --- |
+| 135, 116, 136 | 150, 132, 142 | 162, 161, 179 |
+
+Groups of 32 MiB gained nothing more. **That is five times the live rate, not many times more than before.** A second writer would
+break the rule that each flush is the state after one entry. A restart also replays up to 30 s of writes that were not flushed.
+Not measured alone: the parallel verification of the log, four checkpoint chunks in flight, more encoder threads, and starting the
+shadow leader only after the recovery.
+
+In the fourth campaign, before the two changes in the table, a follower was current 16 to 29 s after it had logged its start.
+Health is now yellow for that time. A leader that fails meanwhile still stops writes until that follower has the log.
+
+**Rejected: showing the last acknowledged writes without a commit.** They lack a tick, and a tick is a record with a `seq_no`, so only a
+leader that commits can add one. Acknowledging at ticks would add up to a tick interval to every write, and would not close the gap:
+a leader can die between its acknowledgement and telling anyone of the commit.

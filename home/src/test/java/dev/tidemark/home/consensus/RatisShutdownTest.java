@@ -25,7 +25,8 @@ class RatisShutdownTest {
                 int port = cluster.getNode("log0").context().node().raftPort();
                 List<Socket> sockets = new CopyOnWriteArrayList<>();
                 CompletableFuture<?> dialer = CompletableFuture.runAsync(
-                        () -> openSockets(port, sockets), task -> Thread.ofPlatform().start(task));
+                        () -> openSockets(port, sockets),
+                        task -> Thread.ofPlatform().start(task));
                 try {
                     // Throws if the server does not close.
                     cluster.stopNode("log0");
