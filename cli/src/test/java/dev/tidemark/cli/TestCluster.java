@@ -51,7 +51,12 @@ final class TestCluster implements AutoCloseable {
     }
 
     static TestCluster start(String name, LocalClusterSpec.Builder spec) throws IOException {
-        return new TestCluster(LocalCluster.start(createEmptyDirectory(name), spec.build()));
+        return start(createEmptyDirectory(name), spec);
+    }
+
+    /** Starts the cluster with the data that {@code directory} has. */
+    static TestCluster start(Path directory, LocalClusterSpec.Builder spec) {
+        return new TestCluster(LocalCluster.start(directory, spec.build()));
     }
 
     static Path createEmptyDirectory(String name) throws IOException {

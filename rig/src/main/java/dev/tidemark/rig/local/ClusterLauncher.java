@@ -59,8 +59,8 @@ final class ClusterLauncher {
         } else if (!securityDirectory.isEmpty()) {
             throw new IllegalArgumentException("a local cluster cannot set [security.directory]; use --secure");
         }
-        List<Integer> basePorts =
-                stored.map(state -> List.of(state.wan().controlPort())).orElseGet(ClusterLayout::listBasePorts);
+        int firstPort = stored.map(state -> state.wan().controlPort()).orElse(spec.firstPort());
+        List<Integer> basePorts = firstPort == 0 ? ClusterLayout.listBasePorts() : List.of(firstPort);
         String failure = "its ports are in use";
         int attemptCount = 0;
         for (int i = 0; i < basePorts.size() && attemptCount < MAX_EMULATOR_ATTEMPTS; i++) {

@@ -16,6 +16,7 @@ import java.util.TreeMap;
  *     CPU time than one for each. Those nodes cannot be killed or paused.
  * @param bitsPerSecond the cap of each direction of each link; 0 means no cap
  * @param heap the maximum heap of each node, such as {@code 1g}
+ * @param firstPort the first port of a new cluster; 0 selects a free block
  * @param stopsWithParent whether the cluster stops when the process that started it ends, however it ends
  */
 public record LocalClusterSpec(
@@ -29,6 +30,7 @@ public record LocalClusterSpec(
         long bitsPerSecond,
         String heap,
         Map<String, String> settings,
+        int firstPort,
         boolean stopsWithParent) {
     /** The first is the home region. */
     static final List<String> REGION_NAMES = List.of("us-east", "us-west", "eu", "ap", "au", "sa", "af", "me");
@@ -85,6 +87,7 @@ public record LocalClusterSpec(
         private Duration maxRoundTrip = Duration.ofMillis(250);
         private long bitsPerSecond = Units.parseBitsPerSecond("200mbit");
         private String heap = "1g";
+        private int firstPort;
         private boolean stopsWithParent = true;
 
         private Builder() {}
@@ -146,6 +149,11 @@ public record LocalClusterSpec(
             return this;
         }
 
+        public Builder firstPort(int port) {
+            firstPort = port;
+            return this;
+        }
+
         public Builder stopsWithParent(boolean stops) {
             stopsWithParent = stops;
             return this;
@@ -164,6 +172,7 @@ public record LocalClusterSpec(
                     bitsPerSecond,
                     heap,
                     Map.copyOf(settings),
+                    firstPort,
                     stopsWithParent);
         }
     }

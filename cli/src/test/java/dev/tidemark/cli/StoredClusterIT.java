@@ -1,0 +1,128 @@
+package dev.tidemark.cli;
+
+import static dev.tidemark.cli.StoredCluster.DELETED_ID;
+import static dev.tidemark.cli.StoredCluster.INDEX;
+import static dev.tidemark.cli.TestCluster.HOME;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.cli.StoredCluster.Document;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.home.HomeRole;
+import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Opens the files that an earlier build has written. After a deliberate change of a format, see docs/formats.md. */
+class StoredClusterIT {
+    private static final long STORE_MEMORY_BYTES = 32 << 20;
+
+    @Test
+    void servesTheStoredDocumentsAndRestoresTheStoredBackup() throws IOException {
+        Path directory = TestCluster.createEmptyDirectory("stored");
+        try (FileSystem archive = FileSystems.newFileSystem(StoredCluster.ARCHIVE)) {
+            Path root = archive.getPath("/");
+            StoredCluster.copyFiles(StoredCluster.listFiles(root), root, directory);
+        }
+        try (TestCluster cluster = StoredCluster.startCluster(directory)) {
+            checkDocuments(cluster);
+            checkFieldTypes(cluster);
+            cluster.verifyReplicas(INDEX);
+            checkWrites(cluster);
+            checkBackup(cluster.getProcesses());
+            // A node replaces a file that it cannot read from its peers, which the checks above would not notice.
+            for (String node : cluster.getProcesses().getEndpoints().nodes().keySet()) {
+                assertThat(Files.readAllLines(cluster.getProcesses().getLogFile(node)))
+                        .filteredOn(
+                                line -> line.matches("(?i).*(corrupt|discard|starts a backfill|copies the commit).*"))
+                        .isEmpty();
+            }
+        }
+    }
+
+    private static void checkDocuments(TestCluster cluster) throws IOException {
+        cluster.fetchWatermark(INDEX);
+        JsonNode response = cluster.execute(HOME, "GET", "/" + INDEX + "/_search?size=100&version=true", "");
+        Map<String, Document> documents = new TreeMap<>();
+        for (JsonNode hit : response.requiredAt("/hits/hits")) {
+            documents.put(
+                    hit.required("_id").asString(),
+                    new Document(
+                            hit.required("_version").asLong(),
+                            hit.required("_source").toString()));
+        }
+        assertThat(documents).isEqualTo(StoredCluster.computeDocuments(false));
+        assertThat(response.requiredAt("/_replication/generation").asInt()).isEqualTo(2);
+    }
+
+    /** Each filter excludes a document that the others match, and the phrase needs the second generation's stemmer. */
+    private static void checkFieldTypes(TestCluster cluster) throws IOException {
+        JsonNode response = cluster.execute(HOME, "POST", "/" + INDEX + "/_search", """
+                {"sort": [{"created": "desc"}], "aggs": {"brands": {"terms": {"field": "brand"}}},
+                 "query": {"bool": {"must": {"match_phrase": {"title": "oak table"}},
+                   "filter": [{"range": {"price": {"lt": 1000}}}, {"range": {"rating": {"lt": 20}}},
+                     {"range": {"created": {"gte": 1700000000001}}}, {"term": {"sold": true}},
+                     {"geo_distance": {"distance": "150km", "location": {"lat": 0, "lon": 10}}}]}}}""");
+        assertThat(response.requiredAt("/hits/hits").findValuesAsString("_id")).containsExactly("16", "12");
+        assertThat(response.requiredAt("/aggregations/brands/buckets").toString())
+                .isEqualTo("[{\"key\":\"brand-0\",\"doc_count\":2}]");
+    }
+
+    private static void checkWrites(TestCluster cluster) throws IOException {
+        RestRequest recreation = RestRequest.create("PUT", "/" + INDEX + "/_doc/" + DELETED_ID, "{}");
+        assertThat(cluster.getTarget(HOME).execute(recreation).status()).isEqualTo(410);
+        cluster.execute(HOME, "POST", "/" + INDEX + "/_update/5?refresh=true", "{\"doc\": {\"sold\": true}}");
+        JsonNode updated = cluster.execute(HOME, "GET", "/" + INDEX + "/_doc/5", "");
+        Document stored = requireNonNull(StoredCluster.computeDocuments(false).get("5"));
+        assertThat(updated.required("_version").asLong()).isEqualTo(stored.version() + 1);
+        assertThat(updated.required("_source").toString())
+                .isEqualTo(stored.source().replace("false", "true"));
+    }
+
+    private static void checkBackup(LocalCluster processes) {
+        Path directory = processes.getDirectory();
+        Path restored = directory.resolve("data").resolve("restored");
+        assertThat(Tidemark.createCommandLine()
+                        .execute(
+                                "restore",
+                                "--from=" + directory.resolve(StoredCluster.BACKUP_DIRECTORY),
+                                "--config=" + directory.resolve("cluster.yaml"),
+                                "--name="
+                                        + processes.getTopology().listLogNodes().getFirst(),
+                                "--data-dir=" + restored))
+                .isZero();
+        Path storeDirectory = restored.resolve("log").resolve(HomeRole.STORE_DIRECTORY);
+        try (DocumentStore store = new DocumentStore(
+                storeDirectory, processes.getTopology(), STORE_MEMORY_BYTES, () -> {}, Assertions::fail)) {
+            long indexId = store.getState().catalog().getIndex(INDEX).id();
+            List<DocumentRecord> records = store.scanRange(
+                            new BackfillRequest(indexId, HashRange.ALL, 0, 0, Integer.MAX_VALUE), 0)
+                    .orElseThrow()
+                    .records();
+            Map<String, Document> documents = new TreeMap<>();
+            for (DocumentRecord record : records) {
+                if (record instanceof DocumentRecord.Put put) {
+                    documents.put(put.id(), new Document(put.version(), new String(put.source(), UTF_8)));
+                }
+            }
+            assertThat(documents).isEqualTo(StoredCluster.computeDocuments(true));
+            assertThat(records)
+                    .anyMatch(record -> record instanceof DocumentRecord.Delete
+                            && record.id().equals(DELETED_ID));
+        }
+    }
+}
