@@ -88,6 +88,7 @@ after only 35 s of warm-up. Two runs each, alternating; there was no time for a 
 | Apply stage p99, ms | 1,253, 1,270 | 432, 326 |
 | Latency p50 of answered searches, s | 28.4, 30.0 | 1.0, 9.0 |
 | Searches that timed out or got 503 | 30,652, 44,188 | 0, 0 |
+| Searches that got 429 | 3,424, 0 | 41,048, 42,280 |
 | Answered, per second of the schedule | 699, 35 | 285, 175 |
 
 The 699 were answered up to 30 s late. With 65 s of warm-up, no writes and 6,000/s offered, the new version answered 1,616/s
