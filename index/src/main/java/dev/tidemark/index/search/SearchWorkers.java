@@ -39,8 +39,8 @@ final class SearchWorkers {
     private final ExecutorService pool = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("search-", 0).daemon().factory());
 
-    /** Runs the workers during an overload, so that the searches then take only the CPU that replication leaves. */
-    private final ExecutorService lowPriorityPool = Executors.newCachedThreadPool(ThreadPriority.createBulkFactory(
+    /** Runs the workers during an overload, so that the searches then yield to replication but outrank merges and backfills. */
+    private final ExecutorService lowPriorityPool = Executors.newCachedThreadPool(ThreadPriority.createOverloadFactory(
             Thread.ofPlatform().name("search-overload-", 0).daemon().factory()));
 
     // All guarded by this.
