@@ -29,6 +29,7 @@ public final class BlockChecksums {
     private final AtomicInteger epoch;
     private final int[] checksums;
     private final int[] verifiedEpochs;
+    private final PageLoader pageLoader;
 
     /** Reads all of {@code file}, which must be a {@link RandomAccessInput}, and checks it against its footer. */
     BlockChecksums(IndexInput file, AtomicInteger epoch) throws IOException {
@@ -38,6 +39,7 @@ public final class BlockChecksums {
         checksums = new int[Math.toIntExact(Math.ceilDiv(file.length(), BLOCK_BYTES))];
         verifiedEpochs = new int[checksums.length];
         Arrays.fill(verifiedEpochs, epoch.get());
+ pageLoader = new PageLoader(file, BLOCK_SHIFT, checksums.length);
         byte[] buffer = BUFFER.get();
         CRC32 fileChecksum = new CRC32();
         for (int block = 0; block < checksums.length; block++) {
@@ -67,12 +69,14 @@ public final class BlockChecksums {
     }
 
     private void verifyBlocks(long offset, long length) throws IOException {
+        int currentEpoch = epoch.get();
+        int endBlock = Math.clamp(Math.ceilDiv(offset + length, BLOCK_BYTES), 0, checksums.length);
+        int startBlock = Math.clamp(offset >> BLOCK_SHIFT, 0, endBlock);
+        pageLoader.loadBlocks(startBlock, endBlock, currentEpoch);
         if (UNVERIFIED.isBound()) {
             return;
         }
-        int currentEpoch = epoch.get();
-        int endBlock = Math.clamp(Math.ceilDiv(offset + length, BLOCK_BYTES), 0, checksums.length);
-        for (int block = Math.clamp(offset >> BLOCK_SHIFT, 0, endBlock); block < endBlock; block++) {
+        for (int block = startBlock; block < endBlock; block++) {
             if (verifiedEpochs[block] != currentEpoch) {
                 if (computeChecksum(block, BUFFER.get()) != checksums[block]) {
                     throw new CorruptIndexException(

@@ -1,0 +1,62 @@
+package dev.tidemark.index.lucene;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.MemorySegmentAccessInput;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads the blocks of a random read of one mapped file. A page fault would also read the device's whole readahead window,
+ * which can be 8 MB, and evict as much. Sequential reads are left to that readahead. See journal/heap-budget.md.
+ *
+ * <p>It changes no result. Thread-safe: a race on {@code readPeriods} can only add or omit a load.
+ */
+final class PageLoader {
+    /** A period is 64 epochs: 0.64 s while searches arrive. A block that was read in the last two counts as cached. */
+    private static final int PERIOD_SHIFT = 6;
+
+    private static final int RECENT_PERIOD_COUNT = 2;
+    private static final int SEQUENTIAL_BLOCK_COUNT = 16;
+
+    private final @Nullable MemorySegment mapping;
+    private final int blockShift;
+    private final short[] readPeriods;
+
+    /** It loads nothing unless {@code file} is one mapping. */
+    PageLoader(IndexInput file, int blockShift, int blockCount) throws IOException {
+        mapping = file instanceof MemorySegmentAccessInput mapped ? mapped.segmentSliceOrNull(0, file.length()) : null;
+        this.blockShift = blockShift;
+        readPeriods = new short[blockCount];
+    }
+
+    /** Precedes a read of the blocks from {@code startBlock} to {@code endBlock}, exclusive. Returns whether it loaded them. */
+    boolean loadBlocks(int startBlock, int endBlock, int epoch) {
+        short period = (short) ((epoch >>> PERIOD_SHIFT) + RECENT_PERIOD_COUNT);
+        boolean cached = true;
+        for (int block = startBlock; block < endBlock; block++) {
+            if (readPeriods[block] != period) {
+                cached &= isRecent(block, period);
+                readPeriods[block] = period;
+            }
+        }
+        if (cached
+                || mapping == null
+                || (isRecent(startBlock - 1, period) && isRecent(startBlock - SEQUENTIAL_BLOCK_COUNT, period))) {
+            return false;
+        }
+        long offset = (long) startBlock << blockShift;
+        try {
+            mapping.asSlice(offset, Math.min((long) endBlock << blockShift, mapping.byteSize()) - offset)
+                    .load();
+        } catch (IllegalStateException | UncheckedIOException _) {
+            // The read that follows reports a closed or unreadable file.
+        }
+        return true;
+    }
+
+    private boolean isRecent(int block, short period) {
+        return block >= 0 && (char) (period - readPeriods[block]) < RECENT_PERIOD_COUNT;
+    }
+}
