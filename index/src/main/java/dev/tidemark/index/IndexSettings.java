@@ -8,7 +8,7 @@ public final class IndexSettings {
     /** The time between the commits of a replica. It bounds the replay after a restart. */
     public static final Setting<Duration> COMMIT_INTERVAL = Setting.ofDuration("index.commit_interval", "5s");
 
-    /** The least time between two verifications of all checksums of a replica's commit. */
+    /** The least time between two scrub steps of a replica. A step verifies up to 512 MB of its commit. */
     public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration("index.scrub_interval", "30s");
 
     /**

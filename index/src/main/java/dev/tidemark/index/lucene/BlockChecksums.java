@@ -39,7 +39,7 @@ public final class BlockChecksums {
         checksums = new int[Math.toIntExact(Math.ceilDiv(file.length(), BLOCK_BYTES))];
         verifiedEpochs = new int[checksums.length];
         Arrays.fill(verifiedEpochs, epoch.get());
- pageLoader = new PageLoader(file, BLOCK_SHIFT, checksums.length);
+        pageLoader = new PageLoader(file, BLOCK_SHIFT, checksums.length);
         byte[] buffer = BUFFER.get();
         CRC32 fileChecksum = new CRC32();
         for (int block = 0; block < checksums.length; block++) {

@@ -55,6 +55,7 @@ final class LuceneShardStorage implements ShardStorage {
     private static final Logger LOG = LoggerFactory.getLogger(LuceneShardStorage.class);
     private static final String STATE_FILE_NAME = "commit.state";
     private static final int STATE_FORMAT_VERSION = 2;
+    private static final long MAX_SCRUB_STEP_BYTES = 512 << 20;
     private static final Pattern COMMIT_DIRECTORY_NAME = Pattern.compile("commit-(\\d{1,18})");
     private static final Pattern LUCENE_FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
@@ -63,6 +64,7 @@ final class LuceneShardStorage implements ShardStorage {
     private final Layout layout;
     private final Path path;
     private final Consumer<Throwable> onFailure;
+    private final CommitScrubber scrubber = new CommitScrubber(MAX_SCRUB_STEP_BYTES);
     private final AtomicLong lastId = new AtomicLong();
     private final List<LuceneWriter> writers = new CopyOnWriteArrayList<>();
 
@@ -172,6 +174,13 @@ final class LuceneShardStorage implements ShardStorage {
     public long verifyCommit(long commitId) throws IOException {
         try (Directory directory = openCommitDirectory(commitId)) {
             return CommitFiles.verifyFiles(directory);
+        }
+    }
+
+    @Override
+    public long scrubCommit(long commitId) throws IOException {
+        try (Directory directory = openCommitDirectory(commitId)) {
+            return scrubber.verifyNextFiles(directory);
         }
     }
 

@@ -192,7 +192,7 @@ final class CommitKeeper {
         });
     }
 
-    /** Verifies the newest commit, if that is due or {@code forced}. Searches verify only the blocks that they read. */
+    /** Verifies the next part of the newest commit if that is due, or all of it if {@code forced}. Searches verify only the blocks that they read. */
     void maybeScrub(boolean forced) {
         if (scrubbing || commits.isEmpty() || (!forced && loop.getNanoTime() - nextScrubNanos < 0)) {
             return;
@@ -200,7 +200,7 @@ final class CommitKeeper {
         scrubbing = true;
         long commitId =
                 findExactCommit(Long.MAX_VALUE).orElse(commits.getLast()).id();
-        submitTask(() -> storage.verifyCommit(commitId), byteCount -> {
+        submitTask(() -> forced ? storage.verifyCommit(commitId) : storage.scrubCommit(commitId), byteCount -> {
             scrubbing = false;
             long pacedNanos =
                     Duration.ofSeconds(byteCount / SCRUB_BYTES_PER_SECOND).toNanos();

@@ -34,6 +34,11 @@ public interface ShardStorage extends AutoCloseable {
     /** Reads every file of the commit, checks its checksum, and returns the bytes read. */
     long verifyCommit(long commitId) throws IOException;
 
+    /** As {@link #verifyCommit}, but it may read only a part of a large commit. The next call continues after that part. */
+    default long scrubCommit(long commitId) throws IOException {
+        return verifyCommit(commitId);
+    }
+
     void deleteCommit(long commitId) throws IOException;
 
     List<CommitFile> listFiles(long commitId) throws IOException;

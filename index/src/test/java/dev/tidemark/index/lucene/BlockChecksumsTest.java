@@ -28,6 +28,7 @@ import org.apache.lucene.search.SortedNumericSelector;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BlockChecksumsTest {
     private static final int WORD_COUNT = 10;
     private static final int FLIPS_PER_FILE = 25;
+    private static final long SCRUB_STEP_BYTES = 9_973;
 
     private final Random random = new Random(1);
     private final AtomicInteger epoch = new AtomicInteger();
@@ -102,6 +104,52 @@ class BlockChecksumsTest {
                     .isInstanceOf(CorruptIndexException.class)
                     .hasMessageContaining(name);
         }
+    }
+
+    @Test
+    void scrubsInStepsAndFindsAFlipInEachFile() throws IOException {
+        BufferedRecordFile.writeRecords(directory, List.of());
+        long totalBytes = CommitFiles.verifyFiles(directory);
+        List<String> names = CommitFiles.listFiles(directory);
+        long checksummedBytes = totalBytes - (long) names.size() * Long.BYTES;
+        CommitScrubber scrubber = new CommitScrubber(SCRUB_STEP_BYTES);
+        assertThat(scrubRound(scrubber)).isEqualTo(checksummedBytes);
+        assertThat(scrubRound(scrubber)).isEqualTo(checksummedBytes);
+        for (String name : names) {
+            long offset = Files.size(path.resolve(name)) / 2;
+            flipBit(name, offset);
+            assertThatThrownBy(() -> scrubRound(new CommitScrubber(SCRUB_STEP_BYTES)))
+                    .hasMessageContaining(name);
+            flipBit(name, offset);
+        }
+    }
+
+    @Test
+    void loadsTheBlocksOfRandomReadsOnly() throws IOException {
+        Files.write(path.resolve("blocks"), new byte[100 * 4096 - 1]);
+        try (Directory files = new FileNamingDirectory(path);
+                IndexInput input = files.openInput("blocks", IOContext.DEFAULT)) {
+            PageLoader loader = new PageLoader(input, 12, 100);
+            assertThat(loader.loadBlocks(98, 100, 0)).isTrue();
+            assertThat(loader.loadBlocks(99, 100, 64)).isFalse();
+            assertThat(loader.loadBlocks(98, 100, 128)).isTrue();
+            assertThat(loader.loadBlocks(100, 100, 128)).isFalse();
+            for (int block = 0; block < 90; block++) {
+                assertThat(loader.loadBlocks(block, block + 1, 128)).isEqualTo(block < 16);
+            }
+        }
+    }
+
+    /** Returns the bytes read up to the first step that is not full. */
+    private long scrubRound(CommitScrubber scrubber) throws IOException {
+        long totalBytes = 0;
+        long stepBytes;
+        do {
+            stepBytes = scrubber.verifyNextFiles(directory);
+            assertThat(stepBytes).isLessThanOrEqualTo(SCRUB_STEP_BYTES);
+            totalBytes += stepBytes;
+        } while (stepBytes == SCRUB_STEP_BYTES);
+        return totalBytes;
     }
 
     private static List<String> executeSearches(DirectoryReader reader) throws IOException {
