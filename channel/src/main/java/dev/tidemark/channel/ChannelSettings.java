@@ -17,24 +17,14 @@ public final class ChannelSettings {
      * Whether backfills yield to the live stream. With false they run at {@code backfill.max_rate}, which suits only
      * a link with reserved capacity, and comparisons (journal/bulk-pacing.md). Can change at run time.
      */
-    public static final Setting<Boolean> BACKFILL_ADAPTIVE =
-            new Setting<>("backfill.adaptive", "true", ChannelSettings::parseBoolean);
+    public static final Setting<Boolean> BACKFILL_ADAPTIVE = Setting.ofBoolean("backfill.adaptive", true);
 
     /**
-     * Whether regions pull the live stream from the followers, which spares the leader one outgoing copy per region. It is off
-     * because a follower learns of a commit 5 to 10 ms later. Turn it on when the leader's CPU or network limits the write
-     * rate (journal/write-latency.md).
+     * Whether regions pull the live stream from the followers, which spares the leader one outgoing copy per region. It
+     * is off because a follower learns of a commit 5 to 10 ms later. Turn it on when the leader's CPU or network limits
+     * the write rate (journal/write-latency.md).
      */
-    public static final Setting<Boolean> PREFER_FOLLOWERS =
-            new Setting<>("channel.prefer_followers", "false", ChannelSettings::parseBoolean);
+    public static final Setting<Boolean> PREFER_FOLLOWERS = Setting.ofBoolean("channel.prefer_followers", false);
 
     private ChannelSettings() {}
-
-    private static boolean parseBoolean(String text) {
-        return switch (text) {
-            case "true" -> true;
-            case "false" -> false;
-            default -> throw new IllegalArgumentException("expected true or false, got [" + text + "]");
-        };
-    }
 }

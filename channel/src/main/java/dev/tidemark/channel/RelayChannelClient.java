@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Subscribes an index node's shards to the best current relay by {@link RelayAssignment}. Its state is confined to the event loop. */
+/**
+ * Subscribes an index node's shards to the best current relay by {@link RelayAssignment}. Its state is confined to the
+ * event loop.
+ */
 public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RelayChannelClient.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);

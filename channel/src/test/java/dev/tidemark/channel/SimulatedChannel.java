@@ -35,8 +35,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Log nodes {@code home-1} to 3, and in each given region {@code REGION-index} and relays {@code REGION-1} and up, or {@code
- * home-relay-1} and up.
+ * Log nodes {@code home-1} to 3, and in each given region {@code REGION-index} and relays {@code REGION-1} and up, or
+ * {@code home-relay-1} and up.
  */
 public final class SimulatedChannel {
     private static final Duration DISK_LATENCY = Duration.ofMillis(2);

@@ -43,8 +43,8 @@ final class Node implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
     /**
-     * How long a stopped log node keeps refusing writes that are on their way to it. The gateway resends a refused write,
-     * but must report one whose connection closed as unknown.
+     * How long a stopped log node keeps refusing writes that are on their way to it. The gateway resends a refused
+     * write, but must report one whose connection closed as unknown.
      */
     private static final Duration REFUSAL_PERIOD = Duration.ofSeconds(1);
 

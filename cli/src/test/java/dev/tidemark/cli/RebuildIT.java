@@ -14,8 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Rebuilds while documents change. Tiny chunks make each backfill last many round trips. The first index is loaded below
- * {@code seq_no} 2^31, and the later writes cross it.
+ * Rebuilds while documents change. Tiny chunks make each backfill last many round trips. The first index is loaded
+ * below {@code seq_no} 2^31, and the later writes cross it.
  */
 class RebuildIT {
     private static final String REMOTE = "us-west";

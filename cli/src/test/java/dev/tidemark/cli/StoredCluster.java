@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The shape and the writes of the archived cluster that {@link StoredClusterWriter} produces and {@link StoredClusterIT}
- * opens. They describe a committed file, so a change here needs a new archive. See docs/formats.md.
+ * The shape and the writes of the archived cluster that {@link StoredClusterWriter} produces and {@link
+ * StoredClusterIT} opens. They describe a committed file, so a change here needs a new archive. See docs/formats.md.
  */
 final class StoredCluster {
     static final Path ARCHIVE = Path.of("src", "test", "resources", "stored-cluster.zip");

@@ -142,7 +142,9 @@ final class TestCluster implements AutoCloseable {
                 getTarget(region), processes.getTopology().listVotingRelays(region), TIMEOUT);
     }
 
-    /** Makes the first relay of {@code region}, which has no gateway, the one that pulls the WAN copy, and returns it. */
+    /**
+     * Makes the first relay of {@code region}, which has no gateway, the one that pulls the WAN copy, and returns it.
+     */
     String moveWanCopyToFirstRelay(String region) throws IOException, InterruptedException {
         String firstRelay = processes.getTopology().listVotingRelays(region).getFirst();
         for (String relay = findWanRelay(region); !relay.equals(firstRelay); relay = findWanRelay(region)) {

@@ -60,9 +60,8 @@ final class BackfillService implements AutoCloseable {
 
     private CompletableFuture<BackfillChunk> submitRequest(BackfillRequest request, int remainingPollCount) {
         if (store.getState().seqNo() < request.minimumMark() && remainingPollCount > 0) {
-            CompletableFuture<Void> delay = new CompletableFuture<>();
-            loop.schedule(MARK_POLL_INTERVAL, () -> delay.complete(null));
-            return delay.thenCompose(_ -> submitRequest(request, remainingPollCount - 1));
+            return loop.createDelay(MARK_POLL_INTERVAL)
+                    .thenCompose(_ -> submitRequest(request, remainingPollCount - 1));
         }
         try {
             return CompletableFuture.supplyAsync(() -> readChunk(request), executor);

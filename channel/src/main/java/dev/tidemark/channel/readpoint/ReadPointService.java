@@ -93,7 +93,9 @@ public final class ReadPointService implements RelayObserver {
         timeline = new TickTimeline(loop);
     }
 
-    /** Reads {@code disk} and starts the timers. {@code linkStatus} is called on the loop, never before this returns. */
+    /**
+     * Reads {@code disk} and starts the timers. {@code linkStatus} is called on the loop, never before this returns.
+     */
     public static ReadPointService start(
             RoleContext context, Disk disk, Executor diskExecutor, HomeClient home, Supplier<LinkStatus> linkStatus) {
         ReadPointService service = new ReadPointService(context, disk, diskExecutor, home, linkStatus);

@@ -262,9 +262,10 @@ final class ParentSelector {
     }
 
     /**
-     * Returns whether this relay may take {@code history}, known through {@code seqNo}, from outside its region's relays.
-     * A relay that is behind the end of a backup agrees with both the region's history and the restored home's. The read
-     * point is on two relays, so before it enters another epoch it must hear from one peer, and no peer may object.
+     * Returns whether this relay may take {@code history}, known through {@code seqNo}, from outside its region's
+     * relays. A relay that is behind the end of a backup agrees with both the region's history and the restored home's.
+     * The read point is on two relays, so before it enters another epoch it must hear from one peer, and no peer may
+     * object.
      */
     boolean isEndorsedByPeers(History history, long seqNo) {
         long headSeqNo = log.getHeadSeqNo();
@@ -296,8 +297,8 @@ final class ParentSelector {
     }
 
     /**
-     * A path through this region would be a cycle. An empty relay at home takes no detour: the log nodes may be starting
-     * a new history, and another region would give it the previous one.
+     * A path through this region would be a cycle. An empty relay at home takes no detour: the log nodes may be
+     * starting a new history, and another region would give it the previous one.
      */
     private boolean isDetour(Source source) {
         Upstream upstream = source.status().upstream();

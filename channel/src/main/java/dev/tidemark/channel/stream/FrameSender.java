@@ -119,7 +119,7 @@ final class FrameSender {
 
     void sendHeartbeatIfDue(long headSeqNo) {
         if (context.loop().getNanoTime() - lastSentNanos
-                >= (!needsTailProbe() ? context.loop().scaleTimeout(HEARTBEAT_NANOS) : TAIL_PROBE_NANOS)) {
+                >= (needsTailProbe() ? TAIL_PROBE_NANOS : context.loop().scaleTimeout(HEARTBEAT_NANOS))) {
             sendHeartbeat(headSeqNo);
         }
     }

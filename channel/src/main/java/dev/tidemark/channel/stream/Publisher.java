@@ -45,7 +45,9 @@ public final class Publisher implements AutoCloseable {
     private static final long PARTIAL_FRAME_INTERVAL_NANOS =
             Duration.ofMillis(25).toNanos();
 
-    /** Smaller batches go to the relays of this region together, which at low write rates saves most of their wake-ups. */
+    /**
+     * Smaller batches go to the relays of this region together, which at low write rates saves most of their wake-ups.
+     */
     private static final long MIN_BURST_BYTES = 24 << 10;
 
     private record Subscription(Address subscriber, Subscribe request, FrameSender sender, LogCursor<?> cursor) {}

@@ -29,20 +29,20 @@ public final class RoutingHomeClient implements HomeClient {
     private static final Duration MAX_UNREACHABLE_TIME = Duration.ofSeconds(3);
 
     /**
-     * While no leader is known, at most one request that cannot be resent leaves per interval. Retrying every waiting write
-     * would fill the log nodes' network and CPU just when a new leader needs them (journal/failover.md).
+     * While no leader is known, at most one request that cannot be resent leaves per interval. Retrying every waiting
+     * write would fill the log nodes' network and CPU just when a new leader needs them (journal/failover.md).
      */
-    private static final long SEARCH_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+    private static final long DISCOVERY_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
     private final RoleContext context;
-    private final AtomicLong searchNanos;
+    private final AtomicLong lastDiscoveryNanos;
     private volatile String presumedLeader = "";
-    private volatile boolean searching;
+    private volatile boolean leaderUnknown;
     private volatile List<String> routeToHome = List.of();
 
     public RoutingHomeClient(RoleContext context) {
         this.context = context;
-        searchNanos = new AtomicLong(context.loop().getNanoTime() - SEARCH_INTERVAL_NANOS);
+        lastDiscoveryNanos = new AtomicLong(context.loop().getNanoTime() - DISCOVERY_INTERVAL_NANOS);
     }
 
     @Override
@@ -76,16 +76,17 @@ public final class RoutingHomeClient implements HomeClient {
     }
 
     private boolean tryAdmitWrite() {
-        if (!searching) {
+        if (!leaderUnknown) {
             return true;
         }
         long nowNanos = context.loop().getNanoTime();
-        long previousNanos = searchNanos.get();
-        return nowNanos - previousNanos >= SEARCH_INTERVAL_NANOS && searchNanos.compareAndSet(previousNanos, nowNanos);
+        long previousNanos = lastDiscoveryNanos.get();
+        return nowNanos - previousNanos >= DISCOVERY_INTERVAL_NANOS
+                && lastDiscoveryNanos.compareAndSet(previousNanos, nowNanos);
     }
 
     private void skipNode(String node) {
-        searching = true;
+        leaderUnknown = true;
         List<String> logNodes = context.getTopology().listLogNodes();
         presumedLeader = logNodes.get((logNodes.indexOf(node) + 1) % logNodes.size());
     }
@@ -137,7 +138,7 @@ public final class RoutingHomeClient implements HomeClient {
             attempt.whenComplete((response, failure) -> {
                 if (failure == null) {
                     presumedLeader = target.node();
-                    searching = false;
+                    leaderUnknown = false;
                     result.complete(response);
                 } else {
                     handleFailure(target.node(), Futures.unwrapFailure(failure));
@@ -167,7 +168,7 @@ public final class RoutingHomeClient implements HomeClient {
                             "the outcome is unknown: log node [" + node + "] did not answer: " + lost.getMessage()));
                 }
             } else {
-                searching = false;
+                leaderUnknown = false;
                 result.completeExceptionally(failure);
             }
         }
@@ -178,7 +179,7 @@ public final class RoutingHomeClient implements HomeClient {
                 presumedLeader = hint;
                 // A first hint to a responsive node is usually right.
                 if (redirected || !context.endpoint().isResponsive(hint)) {
-                    searching = true;
+                    leaderUnknown = true;
                 }
             } else {
                 skipNode(node);

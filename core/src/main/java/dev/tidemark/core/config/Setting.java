@@ -26,6 +26,14 @@ public record Setting<T>(String key, String defaultValue, Function<String, T> pa
         });
     }
 
+    public static Setting<Boolean> ofBoolean(String key, boolean defaultValue) {
+        return new Setting<>(key, Boolean.toString(defaultValue), text -> switch (text) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new IllegalArgumentException("expected true or false, got [" + text + "]");
+        });
+    }
+
     public static Setting<Double> ofRatio(String key, double defaultValue) {
         return new Setting<>(key, Double.toString(defaultValue), Units::parseRatio);
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.core.mapping;
 
+import dev.tidemark.core.Checksums;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
@@ -7,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.NumericDocValuesField;
@@ -179,8 +179,6 @@ public final class StoredDocuments {
     }
 
     private static int computeChecksum(byte[] bytes, int offset, int length, long seqNo) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, offset, length);
-        return (int) checksum.getValue() ^ Long.hashCode(seqNo);
+        return (int) Checksums.computeCrc32c(bytes, offset, length) ^ Long.hashCode(seqNo);
     }
 }

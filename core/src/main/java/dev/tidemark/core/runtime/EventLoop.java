@@ -1,6 +1,7 @@
 package dev.tidemark.core.runtime;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
@@ -25,6 +26,13 @@ public interface EventLoop extends Executor {
     }
 
     Timer schedule(Duration delay, Runnable task);
+
+    /** Returns a future that completes on this loop after {@code delay}. */
+    default CompletableFuture<Void> createDelay(Duration delay) {
+        CompletableFuture<Void> elapsed = new CompletableFuture<>();
+        schedule(delay, () -> elapsed.complete(null));
+        return elapsed;
+    }
 
     /** Runs {@code task} repeatedly, about once per scaled {@code interval}, with at least half of it before each run. */
     Timer schedulePeriodically(Duration interval, Runnable task);

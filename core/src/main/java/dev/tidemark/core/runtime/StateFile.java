@@ -1,11 +1,11 @@
 package dev.tidemark.core.runtime;
 
+import dev.tidemark.core.Checksums;
 import dev.tidemark.core.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /** A small file that holds one record: a format version, the record as CBOR, and a CRC-32C of both. */
 public record StateFile<T>(Disk disk, String name, int formatVersion, Class<T> type) {
@@ -41,8 +41,6 @@ public record StateFile<T>(Disk disk, String name, int formatVersion, Class<T> t
     }
 
     private static int computeChecksum(byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, bytes.length - Integer.BYTES);
-        return (int) checksum.getValue();
+        return (int) Checksums.computeCrc32c(bytes, 0, bytes.length - Integer.BYTES);
     }
 }

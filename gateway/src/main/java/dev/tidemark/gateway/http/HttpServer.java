@@ -56,7 +56,10 @@ public final class HttpServer implements AutoCloseable {
     private final int port;
     private volatile boolean stopping;
 
-    /** Starts listening, with TLS and API keys if {@code settings} has a security directory. {@code workers} parses large bodies; the request budget bounds its queue. */
+    /**
+     * Starts listening, with TLS and API keys if {@code settings} has a security directory. {@code workers} parses
+     * large bodies; the request budget bounds its queue.
+     */
     public HttpServer(
             String nodeName,
             InetSocketAddress address,

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets reads share an exchange, whose three calls cost more than a typical search. A read waits until {@code interval}
- * has passed since the previous exchange began, or until its batch is full. Waiting only makes the exchange begin later,
- * so I4 holds. See journal/search-speed.md. Thread-safe.
+ * has passed since the previous exchange began, or until its batch is full. Waiting only makes the exchange begin
+ * later, so I4 holds. See journal/search-speed.md. Thread-safe.
  */
 final class ExchangeBatcher {
     private static final int MAX_BATCH_SIZE = 32;

@@ -185,7 +185,9 @@ public final class RegionReadExecutor implements RegionReader {
             return true;
         }
 
-        /** A read whose first attempt was stalled past the timeout has failed only because its tick has been released. */
+        /**
+         * A read whose first attempt was stalled past the timeout has failed only because its tick has been released.
+         */
         private boolean retryOnce() {
             boolean first = retried.compareAndSet(false, true);
             if (first) {

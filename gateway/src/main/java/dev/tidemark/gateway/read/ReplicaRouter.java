@@ -15,7 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Assigns shards to index nodes: to current replicas on responsive nodes first, and among those by {@link NodeLoad}, with a preference for few nodes. Thread-safe.
+ * Assigns shards to index nodes: to current replicas on responsive nodes first, and among those by {@link NodeLoad},
+ * with a preference for few nodes. Thread-safe.
  */
 final class ReplicaRouter {
     private static final double UNRESPONSIVE_COST = 0x1p42;
@@ -94,8 +95,8 @@ final class ReplicaRouter {
     }
 
     /**
-     * Returns the shards, by node, of calls that duplicate a read and whose responses nobody waits for. They warm up and
-     * measure the nodes that are too slow to be chosen, one call at a time.
+     * Returns the shards, by node, of calls that duplicate a read and whose responses nobody waits for. They warm up
+     * and measure the nodes that are too slow to be chosen, one call at a time.
      */
     Map<String, List<ShardId>> assignProbes(Map<String, List<ShardId>> assignment) {
         Map<String, List<ShardId>> probes = new LinkedHashMap<>();

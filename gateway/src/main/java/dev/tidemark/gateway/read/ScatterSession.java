@@ -196,7 +196,9 @@ record ScatterSession(
             });
         }
 
-        /** Only this slow node may hold the tick. The other replicas skip ticks when busy, and may hold the next one. */
+        /**
+         * Only this slow node may hold the tick. The other replicas skip ticks when busy, and may hold the next one.
+         */
         private void retryAtNewerPoint() {
             if (session.context.endpoint().isResponsive(node)) {
                 session.retry.run();

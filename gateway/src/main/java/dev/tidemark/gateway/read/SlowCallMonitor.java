@@ -52,7 +52,10 @@ final class SlowCallMonitor {
         context.loop().schedulePeriodically(SWEEP_INTERVAL, this::sweepCalls);
     }
 
-    /** Runs {@code hedge}, if there is one, once if {@code response} is slow, and fails {@code response} if the node stays silent. */
+    /**
+     * Runs {@code hedge}, if there is one, once if {@code response} is slow, and fails {@code response} if the node
+     * stays silent.
+     */
     void watchCall(String node, CompletableFuture<?> response, @Nullable Runnable hedge) {
         calls.add(new WatchedCall(node, context.loop().getNanoTime(), response, hedge));
     }

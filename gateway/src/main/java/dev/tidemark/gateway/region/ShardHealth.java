@@ -17,7 +17,6 @@ import java.util.List;
  */
 public record ShardHealth(
         int shardCount, int availableShardCount, int currentCount, int recoveringCount, int missingCount) {
-
     /** Another relay can raise the point before the replicas' reports of it have reached the relay of the status. */
     private static final int MAX_REPORT_DELAY_TICKS = 4;
 

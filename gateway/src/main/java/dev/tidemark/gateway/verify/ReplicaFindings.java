@@ -45,7 +45,7 @@ final class ReplicaFindings {
     }
 
     /** Excludes a replica that the catalog no longer lists. Its successors are verified instead. */
-    synchronized void retire() {
+    synchronized void markRetired() {
         retired = true;
         abandonReason = "a cutover or a move has replaced it";
     }

@@ -144,7 +144,7 @@ final class VerifyPass {
                     boolean behind = hasStatus(cause, ShardViews.TICK_NOT_HELD_STATUS);
                     Duration timeout = behind ? options.catchUpTimeout() : options.failureTimeout();
                     if (listed.isPresent() && !listed.get().contains(replica.getTarget())) {
-                        replica.retire();
+                        replica.markRetired();
                     } else if (hasFailedFor(timeout, List.of(replica, behind), firstFailureNanos)) {
                         replica.abandon(String.valueOf(cause.getMessage()));
                     }

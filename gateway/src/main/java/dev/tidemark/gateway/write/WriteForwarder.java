@@ -80,7 +80,10 @@ final class WriteForwarder {
                 : error.toError();
     }
 
-    /** Sends {@code operation} together with other single writes, unless it has a timeout of its own or forces a refresh. */
+    /**
+     * Sends {@code operation} together with other single writes, unless it has a timeout of its own or forces a
+     * refresh.
+     */
     CompletableFuture<WriteResult> sendOperation(WriteOperation operation, WriteOptions options) {
         if (options.forcesRefresh() || !options.timeout().equals(defaultTimeout)) {
             return sendOperations(List.of(operation), options).thenApply(List::getFirst);

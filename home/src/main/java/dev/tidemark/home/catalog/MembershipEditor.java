@@ -34,7 +34,10 @@ public final class MembershipEditor {
         topology = catalog.topology();
     }
 
-    /** A node that is a member already may differ only in its weight, and in its proxy ports, which a new region extends. */
+    /**
+     * A node that is a member already may differ only in its weight, and in its proxy ports, which a new region
+     * extends.
+     */
     public Catalog addNodes(List<NodeSpec> addedNodes) {
         Map<String, NodeSpec> nodes = new LinkedHashMap<>();
         topology.nodes().forEach(node -> nodes.put(node.name(), node));
@@ -131,7 +134,9 @@ public final class MembershipEditor {
         return editor.updateSettings(values, removedKeys);
     }
 
-    /** Returns {@code next}, unless its balanced placement would raise the replicas of a node beyond {@code maxCount}. */
+    /**
+     * Returns {@code next}, unless its balanced placement would raise the replicas of a node beyond {@code maxCount}.
+     */
     public Catalog checkReplicasPerNode(Catalog next, int maxCount) {
         for (String region : next.topology().listRegions()) {
             int count = computeReplicasPerNode(next, region);

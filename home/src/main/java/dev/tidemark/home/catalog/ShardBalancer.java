@@ -106,7 +106,10 @@ final class ShardBalancer {
         return Math.min(editor.resolveReplicaCounts().getOrDefault(region, layout.replicaCount()) + 1, nodeCount);
     }
 
-    /** Drains and replica counts come first. Balancing waits for a rebuild, whose cutover changes the loads, and for a node that is down, whose return changes the quotas. */
+    /**
+     * Drains and replica counts come first. Balancing waits for a rebuild, whose cutover changes the loads, and for a
+     * node that is down, whose return changes the quotas.
+     */
     Catalog planChanges() {
         for (Placement placement : placementsByBeginSeqNo.values()) {
             placement.shards().forEach(shard -> dropSurplusCopies(placement, shard));

@@ -19,8 +19,8 @@ final class ShardPlacement {
 
     /**
      * Returns the nodes by region and shard number. A shard's copies are on distinct nodes, so they are capped at the
-     * node count. Each node gets its {@link CopyQuotas quota}, which is rounded up for the nodes that are least loaded in
-     * {@code catalog}.
+     * node count. Each node gets its {@link CopyQuotas quota}, which is rounded up for the nodes that are least loaded
+     * in {@code catalog}.
      */
     static Map<String, List<List<String>>> placeShards(
             Catalog catalog, Layout layout, Map<String, Integer> replicaCountsByRegion) {
@@ -81,8 +81,8 @@ final class ShardPlacement {
     }
 
     /**
-     * Takes the node with the most copies remaining, any that needs one of every remaining shard, and then those with the
-     * largest part of their copies remaining. Large nodes thus share few shards, and recover from several peers.
+     * Takes the node with the most copies remaining, any that needs one of every remaining shard, and then those with
+     * the largest part of their copies remaining. Large nodes thus share few shards, and recover from several peers.
      */
     private static List<String> selectNodes(
             Map<String, Integer> copyCounts,

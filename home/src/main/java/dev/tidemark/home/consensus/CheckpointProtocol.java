@@ -1,11 +1,11 @@
 package dev.tidemark.home.consensus;
 
+import dev.tidemark.core.Checksums;
 import dev.tidemark.transport.Message;
 import dev.tidemark.transport.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The messages with which a log node, or a gateway for a backup, copies a checkpoint of a log node's state. */
@@ -40,8 +40,6 @@ public final class CheckpointProtocol {
     public record ReleaseLogCheckpoint(UUID checkpointId) implements Message {}
 
     static long computeChecksum(byte[] bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return checksum.getValue();
+        return Checksums.computeCrc32c(bytes, 0, bytes.length);
     }
 }

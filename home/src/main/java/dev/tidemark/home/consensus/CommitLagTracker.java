@@ -5,8 +5,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells whether a member has applied all that its leader had committed a short time ago. One that has not cannot stand in
- * for a failed member: a new leader commits nothing until a majority holds its whole log. Not thread-safe.
+ * Tells whether a member has applied all that its leader had committed a short time ago. One that has not cannot stand
+ * in for a failed member: a new leader commits nothing until a majority holds its whole log. Not thread-safe.
  */
 final class CommitLagTracker {
     /** Outlasts an election, in which no leader reports a commit index. */

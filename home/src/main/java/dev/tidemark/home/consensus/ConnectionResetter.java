@@ -16,8 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the gRPC connections to a member that answers the transport's heartbeats again. TCP doubles its retransmission
- * timeout during a partition, so the old ones would stay silent for up to as long again. Confined to the loop.
+ * Replaces the gRPC connections to a member that answers the transport's heartbeats again. TCP doubles its
+ * retransmission timeout during a partition, so the old ones would stay silent for up to as long again. Confined to the
+ * loop.
  */
 final class ConnectionResetter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionResetter.class);

@@ -59,7 +59,9 @@ final class FollowerAppender extends GrpcLogAppender {
         return Math.min(super.getWaitTimeMs(), MAX_WAIT_MILLIS);
     }
 
-    /** Ratis signals after every reply and commit too. Whatever else is due is found within {@link #MAX_WAIT_MILLIS}. */
+    /**
+     * Ratis signals after every reply and commit too. Whatever else is due is found within {@link #MAX_WAIT_MILLIS}.
+     */
     @Override
     public void notifyLogAppender() {
         if (!isRunning() || shouldSendAppendEntries()) {

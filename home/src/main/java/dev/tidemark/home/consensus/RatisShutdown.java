@@ -19,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes a Ratis server, which can hang in two ways. {@code SegmentedRaftLog.close} joins its cache eviction thread while
- * it holds the lock that this thread may be waiting for, so that thread is stopped first. And gRPC misses a connection that
- * it accepts as it shuts down, but waits for it, so the remaining connections are closed repeatedly.
+ * Closes a Ratis server, which can hang in two ways. {@code SegmentedRaftLog.close} joins its cache eviction thread
+ * while it holds the lock that this thread may be waiting for, so that thread is stopped first. And gRPC misses a
+ * connection that it accepts as it shuts down, but waits for it, so the remaining connections are closed repeatedly.
  */
 final class RatisShutdown {
     private static final Logger LOG = LoggerFactory.getLogger(RatisShutdown.class);

@@ -22,23 +22,20 @@ public interface ReplicatedLog extends AutoCloseable {
      * index once a majority has synced the entry and this node has applied it. The caller bounds the incomplete
      * appends to 64 MiB and 4,096 entries; beyond twice that, the node gives up its leadership.
      *
+     * <p>By then this node has also applied every entry that any leader committed before the call, so an empty payload
+     * is a barrier.
+     *
      * @param term from {@link ReplicatedStateMachine#onLeadershipGained}
      */
     CompletableFuture<Long> append(long term, byte[] payload);
 
-    /**
-     * Commits an empty entry. When the future completes, this node has applied every entry that any leader committed
-     * before the call, and every entry appended for {@code term} before the call.
-     */
-    default CompletableFuture<Long> commitBarrier(long term) {
-        return append(term, new byte[0]);
-    }
-
     /** Returns the name of the node that is presumed to lead. It is a routing hint. */
     Optional<String> findLeader();
 
-    /** Returns whether this node is a voting member that has applied everything committed before its start, and now
-     * leads or closely follows a leader. */
+    /**
+     * Returns whether this node is a voting member that has applied everything committed before its start, and now
+     * leads or closely follows a leader.
+     */
     boolean isRecovered();
 
     /**

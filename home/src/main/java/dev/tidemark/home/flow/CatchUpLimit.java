@@ -45,8 +45,8 @@ final class CatchUpLimit {
     }
 
     /**
-     * For the second most advanced copy of each shard. The read point does not wait for it, so the limit only bounds the
-     * time to fail over to it. At less than half of the write rate, it counts as failed.
+     * For the second most advanced copy of each shard. The read point does not wait for it, so the limit only bounds
+     * the time to fail over to it. At less than half of the write rate, it counts as failed.
      */
     static CatchUpLimit createForSecondCopy(double minimumRate) {
         return new CatchUpLimit(60, 0.5, minimumRate);

@@ -110,7 +110,9 @@ final class Leader {
         }
     }
 
-    /** For monitoring only: the catalog may not be committed yet. Omits a region whose first report may be in flight. */
+    /**
+     * For monitoring only: the catalog may not be committed yet. Omits a region whose first report may be in flight.
+     */
     ClusterReporter.Snapshot createSnapshot() {
         Catalog catalog = proposer.getCatalog();
         ClusterReporter.Snapshot snapshot = ClusterReporter.Snapshot.createEmpty();

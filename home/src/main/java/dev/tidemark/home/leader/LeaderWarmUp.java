@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs writes through a private leader that stores and sends nothing. A follower never runs that code, so its first term
- * would load it while every client waits.
+ * Runs writes through a private leader that stores and sends nothing. A follower never runs that code, so its first
+ * term would load it while every client waits.
  */
 public final class LeaderWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderWarmUp.class);

@@ -26,10 +26,10 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /**
- * Repeats a follower's first writes on a private leader, which reads the store and changes nothing, so that the write path
- * is compiled for the real documents before this node leads. On uncompiled code a new leader takes seconds to reach the
- * offered rate (journal/failover.md). It uses one thread, skips entries while that is busy, and costs nothing without
- * writes. Thread-safe for one offering thread at a time.
+ * Repeats a follower's first writes on a private leader, which reads the store and changes nothing, so that the write
+ * path is compiled for the real documents before this node leads. On uncompiled code a new leader takes seconds to
+ * reach the offered rate (journal/failover.md). It uses one thread, skips entries while that is busy, and costs nothing
+ * without writes. Thread-safe for one offering thread at a time.
  */
 public final class ShadowLeader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShadowLeader.class);

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 
 /** The operator's changes, and the steps that follow from the reports of region {@code eu}. */
 class MembershipTest {
-
     private record Copy(String node, ShardId shard) {}
 
     private Catalog catalog = Catalog.createEmpty(TOPOLOGY);

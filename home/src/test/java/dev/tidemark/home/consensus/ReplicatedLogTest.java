@@ -70,17 +70,17 @@ class ReplicatedLogTest {
 
             cluster.isolateNode(deposed.name());
             CompletableFuture<Long> append = cluster.appendValue(deposed, term, 8);
-            CompletableFuture<Long> barrier = deposed.log().commitBarrier(term);
+            CompletableFuture<Long> barrier = deposed.log().append(term, new byte[0]);
             cluster.writeValues(10, 8);
             // Frequent appends keep Ratis from checking its majority, and stay far below the pending limit.
             await().pollInterval(Duration.ofMillis(50))
-                    .until(() -> deposed.log().commitBarrier(term).isCompletedExceptionally());
+                    .until(() -> deposed.log().append(term, new byte[0]).isCompletedExceptionally());
             cluster.healPartition();
 
             assertFails(append, true);
             assertFails(barrier, true);
-            assertFails(deposed.log().commitBarrier(term), false);
-            assertFails(cluster.awaitLeader().log().commitBarrier(term), false);
+            assertFails(deposed.log().append(term, new byte[0]), false);
+            assertFails(cluster.awaitLeader().log().append(term, new byte[0]), false);
             cluster.assertConverged();
         }
     }

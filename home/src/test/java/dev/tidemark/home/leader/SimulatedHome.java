@@ -48,7 +48,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The real leader code over a simulated log and worker pool, and a simulated or real store, each with random delays. */
+/**
+ * The real leader code over a simulated log and worker pool, and a simulated or real store, each with random delays.
+ */
 final class SimulatedHome implements ReplicatedLog, DocumentReader {
     private static final long MILLISECOND_NANOS = 1_000_000;
 
@@ -93,7 +95,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         startTerm();
     }
 
-    /** As {@link #changeLeader()}. The next leader reads {@code nextStore}, after replaying the entries that it lacks. */
+    /**
+     * As {@link #changeLeader()}. The next leader reads {@code nextStore}, after replaying the entries that it lacks.
+     */
     void changeLeader(DocumentStore nextStore) {
         store = nextStore;
         storedBatchCount = Math.toIntExact(nextStore.getState().position().index() + 1);

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies the pending ranges of a shard beside one gapless subscription. It requests consecutive slices in a pipeline,
- * accepts their chunks in cursor order, and indexes one at a time, because a shard has one buffer. Confined to the event loop.
+ * accepts their chunks in cursor order, and indexes one at a time, because a shard has one buffer. Confined to the
+ * event loop.
  *
  * <p>Every request's minimum mark is the end of the live records handed to the writer so far, which is at or past the
  * position of the subscription. A chunk is accepted only once the live stream has been applied through its mark.

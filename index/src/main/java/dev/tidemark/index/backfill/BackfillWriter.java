@@ -39,8 +39,8 @@ final class BackfillWriter {
     }
 
     /**
-     * Applies a live record. The hashes before {@code requestedRange} are complete. Those after it will be read at a mark
-     * past the record, so a put is left to that chunk. A delete is not, because a local chunk has no tombstones.
+     * Applies a live record. The hashes before {@code requestedRange} are complete. Those after it will be read at a
+     * mark past the record, so a put is left to that chunk. A delete is not, because a local chunk has no tombstones.
      */
     void applyLiveRecord(DocumentRecord record, HashRange requestedRange) throws IOException {
         long hash = HashRange.hashId(record.id());

@@ -33,8 +33,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One attempt to copy a peer's newest exact commit into the local storage. Confined to the event loop.
  *
- * <p>While the peer runs a backfill, the attempt prefetches the files of its progress commits at a low rate. A backfill seldom
- * merges, so most of them are in the exact commit too. Only a commit that is described after the prefetch is imported.
+ * <p>While the peer runs a backfill, the attempt prefetches the files of its progress commits at a low rate. A backfill
+ * seldom merges, so most of them are in the exact commit too. Only a commit that is described after the prefetch is
+ * imported.
  */
 public final class CommitCopy {
     /** The largest part of a file that one request may ask for. */

@@ -1,18 +1,21 @@
 package dev.tidemark.index.copy;
 
+import dev.tidemark.core.Checksums;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.ShardStorage.CommitFile;
 import dev.tidemark.transport.Message;
 import dev.tidemark.transport.Request;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /** The messages with which a replica copies the commit of a peer in its region. */
 public final class CopyProtocol {
     private CopyProtocol() {}
 
-    /** Asks for the newest commit, or the newest {@code exact} one. The peer keeps it for as long as requests for its files keep arriving. */
+    /**
+     * Asks for the newest commit, or the newest {@code exact} one. The peer keeps it for as long as requests for its
+     * files keep arriving.
+     */
     public record DescribeCommitRequest(ShardId shard, boolean exact) implements Request<CommitDescription> {
         @Override
         public Class<CommitDescription> getResponseType() {
@@ -23,8 +26,8 @@ public final class CopyProtocol {
     /**
      * A commit and its files.
      *
-     * @param openingId random for each opening of the peer's replica. A commit's id is unique only within one, and the files of
-     *     a later commit with that id would be taken for the described position.
+     * @param openingId random for each opening of the peer's replica. A commit's id is unique only within one, and the
+     *     files of a later commit with that id would be taken for the described position.
      */
     public record CommitDescription(long openingId, Commit commit, List<CommitFile> files) {}
 
@@ -40,9 +43,7 @@ public final class CopyProtocol {
     /** Bytes of a file, and their CRC-32C. */
     public record FileChunk(byte[] bytes, long checksum) {
         public static FileChunk ofBytes(byte[] bytes) {
-            CRC32C checksum = new CRC32C();
-            checksum.update(bytes);
-            return new FileChunk(bytes, checksum.getValue());
+            return new FileChunk(bytes, Checksums.computeCrc32c(bytes, 0, bytes.length));
         }
     }
 

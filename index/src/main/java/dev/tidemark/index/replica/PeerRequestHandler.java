@@ -76,9 +76,7 @@ final class PeerRequestHandler {
                 throw ApiException.unavailable(
                         "shard " + replica.getShard() + " is behind minimumMark " + request.minimumMark());
             }
-            CompletableFuture<Void> delay = new CompletableFuture<>();
-            loop.schedule(MARK_POLL_INTERVAL, () -> delay.complete(null));
-            return delay.thenCompose(_ -> readChunk(request, remainingPollCount - 1));
+            return loop.createDelay(MARK_POLL_INTERVAL).thenCompose(_ -> readChunk(request, remainingPollCount - 1));
         }
         long end = Math.min(
                 request.range().end(),

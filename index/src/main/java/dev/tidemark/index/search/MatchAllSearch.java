@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.IORunnable;
 
-/** Finds the first of all documents in the order of the index sort or its reverse, reading only a few blocks of each segment. Not thread-safe. */
+/**
+ * Finds the first of all documents in the order of the index sort or its reverse, reading only a few blocks of each
+ * segment. Not thread-safe.
+ */
 final class MatchAllSearch {
     private static final int BLOCK_SIZE = MemoryReader.BLOCK_SIZE;
 

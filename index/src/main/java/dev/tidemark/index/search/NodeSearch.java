@@ -33,7 +33,10 @@ final class NodeSearch {
     /** Standard deviations of margin around this node's expected share of the merged hits. */
     private static final double SHARE_MARGIN = 3.5;
 
-    /** The same for the hits that are fetched and sent. They cost more, so about 1% of the searches are repeated instead. */
+    /**
+     * The same for the hits that are fetched and sent. They cost more, so about 1% of the searches are repeated
+     * instead.
+     */
     private static final double FETCH_MARGIN = 2.25;
 
     /** A competitive filter costs a new weight and a points traversal, so it is built only after this many hits. */

@@ -26,7 +26,9 @@ record Segment(ShardView view, CachedSegment data) {
 
     private static final int FIRST_WINDOW_SIZE = 1 << 14;
 
-    /** Returns the segments of {@code views}, shard by shard. A failure to build a heap copy goes to {@code onFailure}. */
+    /**
+     * Returns the segments of {@code views}, shard by shard. A failure to build a heap copy goes to {@code onFailure}.
+     */
     static List<Segment> listSegments(
             List<ShardView> views, SegmentCache cache, BiConsumer<ShardId, Throwable> onFailure) {
         List<Segment> segments = new ArrayList<>(32 * views.size());
@@ -58,7 +60,9 @@ record Segment(ShardView view, CachedSegment data) {
         collectMatches(weight, collector, deadline, () -> null);
     }
 
-    /** As above; between windows, {@code narrowing} may supply a weight with fewer matches for the remaining documents. */
+    /**
+     * As above; between windows, {@code narrowing} may supply a weight with fewer matches for the remaining documents.
+     */
     void collectMatches(
             Weight weight, LeafCollector collector, SearchDeadline deadline, IOSupplier<@Nullable Weight> narrowing)
             throws IOException {

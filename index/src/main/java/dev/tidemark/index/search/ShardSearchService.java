@@ -228,7 +228,6 @@ public final class ShardSearchService implements AutoCloseable {
     /** Lets queued reads finish, so that each releases its views. Lucene's readers must not be interrupted. */
     @Override
     public void close() {
-
         try {
             if (!workers.close(Duration.ofSeconds(CLOSE_TIMEOUT_SECONDS))) {
                 activeSearches.forEach(search -> search.deadline().cancel());

@@ -65,7 +65,9 @@ final class WriteLoad {
         pendingRequests.awaitAll();
     }
 
-    /** Waits until the thread in {@link #run}, which has been interrupted, has left it and every write has an outcome. */
+    /**
+     * Waits until the thread in {@link #run}, which has been interrupted, has left it and every write has an outcome.
+     */
     synchronized void awaitOutcomes() throws IOException, InterruptedException {
         pendingRequests.awaitAll();
     }

@@ -9,8 +9,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Equivalent gateways, used in round-robin order, except for those at which requests wait for a connection. A request that could not be sent to one gateway goes to the next;
- * one that may have arrived is never resent, except by {@link #executeWithRetries}. Thread-safe.
+ * Equivalent gateways, used in round-robin order, except for those at which requests wait for a connection. A request
+ * that could not be sent to one gateway goes to the next; one that may have arrived is never resent, except by {@link
+ * #executeWithRetries}. Thread-safe.
  */
 public final class RestTarget {
     private static final long MAX_BACKOFF_MILLIS = 500;

@@ -178,7 +178,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
         }
     }
 
-    /** Allocates before it takes a frame from the queue, so that after a failure the frame is still known to be unsent. */
+    /**
+     * Allocates before it takes a frame from the queue, so that after a failure the frame is still known to be unsent.
+     */
     private void writeBatch(Channel target) {
         QueuedFrame first = queue.peek();
         long backlog = Math.min(unsentBytes.get(), WRITE_BATCH_BYTES);

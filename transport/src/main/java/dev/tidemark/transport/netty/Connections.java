@@ -150,7 +150,9 @@ final class Connections {
                         () -> createConnection(node.name(), lane)));
     }
 
-    /** Each lane rotates by itself. One rotation for all would put a lane on one thread if the counts share a factor. */
+    /**
+     * Each lane rotates by itself. One rotation for all would put a lane on one thread if the counts share a factor.
+     */
     private synchronized EventLoop selectThread(Lane lane) {
         if (lane == Lane.CONTROL) {
             return threads.control().next();

@@ -49,7 +49,10 @@ final class MetricAggregation extends Aggregation {
                 null);
     }
 
-    /** Returns {@code metric}, one of {@link #METRICS} or {@code count}. Without values, min and max are infinite and avg is NaN. */
+    /**
+     * Returns {@code metric}, one of {@link #METRICS} or {@code count}. Without values, min and max are infinite and
+     * avg is NaN.
+     */
     static double computeMetric(List<PartialAggregate> partials, String metric) {
         var statistics = partials.stream().map(partial -> Objects.requireNonNull(partial.statistics()));
         return switch (metric) {

@@ -74,7 +74,9 @@ final class TermDictionary {
         cachedNumbers = numbers;
     }
 
-    /** Returns {@link TermNumbering#NO_NUMBER} unless {@link #getTerm} has cached the term, here or in another search. */
+    /**
+     * Returns {@link TermNumbering#NO_NUMBER} unless {@link #getTerm} has cached the term, here or in another search.
+     */
     int findNumber(long ordinal) {
         return ordinal >= 0 && ordinal < cachedNumbers.length
                 ? cachedNumbers[(int) ordinal] - 1

@@ -12,7 +12,9 @@ import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** One segment at one tick. It reads a field from its heap copy if there is one, and else from the reader. Thread-safe. */
+/**
+ * One segment at one tick. It reads a field from its heap copy if there is one, and else from the reader. Thread-safe.
+ */
 public final class CachedSegment {
     private final CachedShard shard;
     private final int index;

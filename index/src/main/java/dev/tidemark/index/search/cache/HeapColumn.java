@@ -32,8 +32,8 @@ public final class HeapColumn implements HeapCopy {
     private final boolean dense;
 
     /**
-     * The codes of every {@code 1 << sampleShift}th document and of the last, few enough to stay in the processor's cache.
-     * Empty unless every document has a value, and the values never rise or never fall with the doc id.
+     * The codes of every {@code 1 << sampleShift}th document and of the last, few enough to stay in the processor's
+     * cache. Empty unless every document has a value, and the values never rise or never fall with the doc id.
      */
     private final long[] samples;
 
@@ -118,7 +118,9 @@ public final class HeapColumn implements HeapCopy {
         return code == 0 ? missingValue : code - 1 + minimum;
     }
 
-    /** Keeps those of the first {@code count} ascending {@code docIds} whose value is in the range; returns how many. */
+    /**
+     * Keeps those of the first {@code count} ascending {@code docIds} whose value is in the range; returns how many.
+     */
     int retainRange(int[] docIds, int count, long lowest, long highest) {
         if (count == 0 || lowest > maximum || highest < minimum) {
             return 0;

@@ -292,7 +292,6 @@ public final class SegmentCache {
         private void buildCopy(LeafReader reader) throws IOException {
             HeapCopy built = null;
             try {
-
                 built = column
                         ? HeapColumn.copyField(reader, fieldName)
                         : HeapPostings.copyField(reader, fieldName, 2 * estimatedBytes);
@@ -304,7 +303,10 @@ public final class SegmentCache {
             }
         }
 
-        /** A warmed copy stays until it is read or {@link #dropUnreadCopies} drops it. The caller holds the cache's lock. */
+        /**
+         * A warmed copy stays until it is read or {@link #dropUnreadCopies} drops it. The caller holds the cache's
+         * lock.
+         */
         void dropIfIdle() {
             if (searched && !readSinceSweep) {
                 dropCopy();

@@ -84,7 +84,10 @@ public final class HitSelector {
                 && column.field().getName().equals(fieldName);
     }
 
-    /** Returns a test of whether a {@linkplain CachedSegment#listBlockExtremes block} can still have one of the best hits. */
+    /**
+     * Returns a test of whether a {@linkplain CachedSegment#listBlockExtremes block} can still have one of the best
+     * hits.
+     */
     public IntPredicate createBlockFilter(CachedSegment segment) throws IOException {
         long[] bestValues = listBlockExtremes(segment, true);
         IntPredicate afterFilter = createAfterFilter(segment);

@@ -51,7 +51,9 @@ public final class TopHitsCollector {
     private long hitCount;
     private float maxScore = Float.NEGATIVE_INFINITY;
 
-    /** Creates a collector of {@code capacity} hits, which may be 0, that counts exactly up to {@code hitCountLimit}. */
+    /**
+     * Creates a collector of {@code capacity} hits, which may be 0, that counts exactly up to {@code hitCountLimit}.
+     */
     public TopHitsCollector(HitOrder order, int capacity, long hitCountLimit, boolean trackScores) {
         this.order = order;
         this.capacity = capacity;
@@ -81,7 +83,9 @@ public final class TopHitsCollector {
         return hitCountLimit < Long.MAX_VALUE;
     }
 
-    /** Returns a selector of this collector's candidates, or null if every match needs more than its first sort value. */
+    /**
+     * Returns a selector of this collector's candidates, or null if every match needs more than its first sort value.
+     */
     public @Nullable HitSelector createSelector(@Nullable Float constantScore) {
         boolean supported = (order.searchAfter == null || constantScore == null || !order.isScoreFirst())
                 && (order.isScoreFirst() || !needsScores)
@@ -127,7 +131,9 @@ public final class TopHitsCollector {
         return capacity > 0 && (bottom == null || compareBestValues(bestValue, bottom.values()[0]) <= 0);
     }
 
-    /** Returns a filter that every document that can still be among the best hits matches, if the index can provide one. */
+    /**
+     * Returns a filter that every document that can still be among the best hits matches, if the index can provide one.
+     */
     public @Nullable Query createCompetitiveFilter() {
         if (bottom == null || needsScores || !isCountComplete()) {
             return null;
