@@ -29,8 +29,8 @@ public final class LuceneNodeStorage implements NodeStorage {
     private static final long MIN_BUFFER_BYTES = 1 << 20;
     private static final long MAX_BUFFER_BYTES = 256 << 20;
 
-    /** A backfill fills one buffer and flushes another, and the flush needs as much again. */
-    private static final int BUFFERS_PER_BACKFILL = 3;
+    /** A backfill fills one buffer and flushes another, and the flush and the vocabularies each need as much again. */
+    private static final int BUFFERS_PER_BACKFILL = 4;
 
     private final Path path;
     private final IndexMetrics metrics;
