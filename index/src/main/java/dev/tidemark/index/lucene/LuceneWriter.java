@@ -85,7 +85,7 @@ final class LuceneWriter implements ShardWriter {
         this.unindexedDocumentError = unindexedDocumentError;
         metrics = node.getMetrics();
         directory = new ScratchDirectory(node.openDirectory(path));
-        mergePolicy = new ShardMergePolicy();
+        mergePolicy = new ShardMergePolicy(node.getMergeSpace()::getFreeBytes);
         IndexWriterConfig config = WriterConfigs.createConfig(
                 schema,
                 mergePolicy,

@@ -49,6 +49,10 @@ final class MergeSpace {
         exclusiveCount += byteCount >= EXCLUSIVE_MERGE_BYTES ? 1 : 0;
     }
 
+    long getFreeBytes() {
+        return freeBytes.getAsLong();
+    }
+
     synchronized void releaseBytes(long byteCount) {
         reservedBytes -= byteCount;
         exclusiveCount -= byteCount >= EXCLUSIVE_MERGE_BYTES ? 1 : 0;

@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.MergeTrigger;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
@@ -24,6 +25,12 @@ final class ShardMergePolicy extends TieredMergePolicy {
     private static final double BACKFILL_SEGMENTS_PER_TIER = 32;
     private static final double BACKFILL_DELETED_PERCENT = 50;
 
+    /** On a disk that fills, a merge of a fifth of the free space can still start when half of that space is gone. */
+    private static final double FREE_SPACE_SHARE = 0.2;
+
+    private static final double MIN_LOW_SPACE_LIMIT_MEGABYTES = 256;
+
+    private final LongSupplier freeBytes;
     private final double segmentsPerTier = getSegmentsPerTier();
 
     /** Random, because all replicas of an index receive deletions at one rate, and would merge at the same time. */
@@ -31,7 +38,8 @@ final class ShardMergePolicy extends TieredMergePolicy {
 
     private volatile boolean backfilling;
 
-    ShardMergePolicy() {
+    ShardMergePolicy(LongSupplier freeBytes) {
+        this.freeBytes = freeBytes;
         setFloorSegmentMB(FLOOR_SEGMENT_MEGABYTES);
         setNoCFSRatio(0);
     }
@@ -48,10 +56,27 @@ final class ShardMergePolicy extends TieredMergePolicy {
         for (SegmentCommitInfo segment : segments) {
             shardMegabytes += (double) segment.sizeInBytes() / (1 << 20);
         }
-        setMaxMergedSegmentMB(Math.clamp(
-                shardMegabytes / FULL_SEGMENT_COUNT, MIN_SEGMENT_LIMIT_MEGABYTES, MAX_SEGMENT_LIMIT_MEGABYTES));
+        double limitMegabytes = Math.clamp(
+                shardMegabytes / FULL_SEGMENT_COUNT, MIN_SEGMENT_LIMIT_MEGABYTES, MAX_SEGMENT_LIMIT_MEGABYTES);
+        double spaceMegabytes =
+                Math.max(MIN_LOW_SPACE_LIMIT_MEGABYTES, FREE_SPACE_SHARE * freeBytes.getAsLong() / (1 << 20));
+        boolean lowSpace = spaceMegabytes < limitMegabytes;
+        setMaxMergedSegmentMB(Math.min(limitMegabytes, spaceMegabytes));
         setSegmentsPerTier(backfilling ? BACKFILL_SEGMENTS_PER_TIER : segmentsPerTier);
-        setDeletesPctAllowed(backfilling ? BACKFILL_DELETED_PERCENT : deletedPercent);
-        return super.findMerges(trigger, segments, context);
+        setDeletesPctAllowed(backfilling && !lowSpace ? BACKFILL_DELETED_PERCENT : deletedPercent);
+        return super.findMerges(
+                trigger, lowSpace ? selectSegments(segments, 2 * spaceMegabytes, context) : segments, context);
+    }
+
+    /** Lucene would rewrite a larger segment alone, and select no other merge at the limit while that one waits for space. */
+    private SegmentInfos selectSegments(SegmentInfos segments, double maxLiveMegabytes, MergeContext context)
+            throws IOException {
+        SegmentInfos selected = new SegmentInfos(segments.getIndexCreatedVersionMajor());
+        for (SegmentCommitInfo segment : segments) {
+            if (size(segment, context) <= maxLiveMegabytes * (1 << 20)) {
+                selected.add(segment);
+            }
+        }
+        return selected;
     }
 }
