@@ -67,9 +67,8 @@ that gateway still executes old writes when it resumes. The tests that allow no 
 - The history gains an epoch per election and is never shortened; every status of a source carries it.
 - Each segment maps about a dozen files, so hundreds of replicas on a node may need a higher `vm.max_map_count`. The
   default replica limit was not tried at its value, and only a new index or a rebuild is held to it.
-- Written more than once: the CRC-32C of a byte range (five times), the error envelope (two), parsing a body into an
-  object (three). `commitBarrier` and `isPossiblyCommitted` are used only by tests. The 40 largest matches of a search for
-  duplicates were nearly all option declarations, constructors and test set-up.
+- Written more than once: the error envelope (two), and parsing a body into an object (three). The 40 largest matches of a
+  search for duplicates were nearly all option declarations, constructors and test set-up.
 - `LeaderTerm`, `Segment` and `Frame` each name two unrelated classes.
 
 ## A second pass: Netty, security, membership and backup
@@ -114,4 +113,47 @@ waiting search occupies its thread and notices its timeout only afterwards.
 - Two backups at once through one gateway share a lease, so the first fails.
 - No simulation of the whole cluster, and no audit, covers a restore.
 - Any node's certificate is trusted for every message and for the source that a frame names, also after its removal.
-- Not read: the relay replacement inside `MaxRegister`, `RegionReconciler`, the certificate authority, and Netty's epoll code.
+- Not read: the relay replacement inside `MaxRegister`, the certificate authority, and Netty's epoll code.
+
+## A third pass: the speed work since `97da364`
+
+A third reader, also a model that wrote none of the code, read the product's diff for lost data, wrong answers and breaks of
+P1 to P5 and I1 to I9. It skipped parts of the memory segment's postings and of the bulk CPU controller. It found nothing
+that loses data or gives a wrong answer. Except for the deadlock, that rests on reading; the changed tests are judged in
+[test-changes.md](test-changes.md).
+
+**Fixed: a deadlock of merges.** A merge that waited for disk space counted as running in `ConcurrentMergeScheduler`. With
+more than half the cores' count of merges over 50 MB in one shard, Lucene paused the largest, which held the space. No merge
+of the node that needed that space ended again, and after 16 more Lucene would have stalled the flushes, and so the live
+stream (P1). With 1,000 MB free and four cores, merges of 700, 100 and 100 MB were enough. Lucene now pauses none;
+`MergeSchedulerTest` failed before. The first attempt to reproduce it passed, because only `createOutput` is rate-limited,
+not `createTempOutput`. It was not seen on a cluster.
+
+**Why the rest is safe.**
+
+| change | what it rests on |
+| --- | --- |
+| Row cache | Only the store's writer fills it, before the position becomes readable. A stale row is at most one write behind, and the sequencer still holds that write. Reopening or replacing the store creates a new cache. |
+| Source cache | Its key is the source's `seq_no`, which it checks in the value. |
+| Records that the leader does not decode again | An epoch has one batch at each position. |
+| Shadow leader | Its log discards entries, and it only reads the store. A failed lookup is a failed result, not an exception on its loop. |
+| Held-back writes | Only a request that was not sent, or that a node declined, is held. The pieces of one bulk still go one at a time. |
+| Pipelined checkpoints | Chunks are checked and written in order, and the source serves them on one loop. |
+| Shared frames and reads | A filter and a range of positions determine a frame, and nothing before a re-seed comes from a cache. |
+| The read point's thread | It gets catalogs and ticks in order. A late tick delays a vote, and a late floor is a lower one. |
+| Prefetched segments | Only a commit described after the prefetch is imported. A file is kept only if its name, length and checksum match, and all are verified. |
+| Flush-only buffers | Every snapshot flushes them first. A failed write of the spill file is an `IOException`, so it fails the replica and does not store the document unindexed. |
+| Stem cache | It applies only to ASCII text under analyzers that map each word by itself, and a test compares every language with Lucene. |
+| Per-tick search state | It belongs to one immutable snapshot. No search result is cached. |
+| Discarding a backfill on a full disk | Only a replica that has never been exact, of a generation that does not serve. |
+
+**Left.**
+- A merge that never fits keeps its thread and its segments for ever, and about 18 such merges in one shard stall its flushes.
+  Merges now shrink with the free space, which makes that unlikely but not impossible.
+- After a region has been stalled for 10 s, nothing limits a bulk load until it drains again.
+- The simulation of the whole cluster has no row cache, source cache, shadow leader or disk pressure, so its seeds say nothing
+  about them. Each has unit tests.
+- A shadow leader that threw on its loop would halt both followers at the same entry. No such input was found.
+- Closing a Raft server and resetting its connections read private fields of Ratis and gRPC. Their tests must pass
+  after any upgrade of either.
+- `ReplicaManager`, `RatisMember`, `ReadPointService` and `Proposer` have grown to 360 to 385 lines.

@@ -199,7 +199,7 @@ Three assertions demanded that relay 1 takes the WAN copy back after its fault. 
 that pulls the WAN copy. After any earlier fault, or a slow start, they would have hit another relay and still passed. They now
 find that relay through `relay_wan_active`; the two that pause it first move the copy to the relay without a gateway.
 The handover was also the only check that a relay can pull again after its fault, so `RelayTreeTest` now pauses the WAN relay
-once more, with the same 400 ms. All of these pass, except that `CutoverIT` and `bench --kill relay` were left to the full suite.
+once more, with the same 400 ms. All of these pass. In a run with two kills, `bench` now hit `us-west-1` and then `us-west-2`.
 
 ## The campaign's bulk writers have a gateway of their own
 
@@ -242,6 +242,7 @@ The reader, a model that wrote none of these changes, read the whole diff of the
 | `Prefetcher`, and `OpenLoop`'s wake-ups at 400 µs or more | As strict: the same writes, in order, with the same scheduled times. |
 | The simulation's `QueuedRelayObserver` | As strict. Both halves share one loop, so it delays events but never lets the read point fall far behind the log. |
 | `FilteredReadQueueTest`, `DocumentStoreTest`, `RecoveryTest`, `MemorySegmentTest`, `VerifyIT`, `ReplicatedLogTest`, `BulkExecutorTest`, `ScatterSessionTest` | Stricter: new cases, and the old assertions unchanged. |
+| `SearchResultsTest`, `SegmentCacheTest`, `MergeSpaceTest`, `BlockChecksumsTest`, `SequencerTest` | Stricter: new cases. A fifth of `SegmentCacheTest`'s random searches now use `search_after`. |
 | The rest | New signatures only. |
 | `BenchmarkTest.drivesPlainOpenSearch` (`149278e`) | Stricter. It demanded that no lag is reported, and now 1 to 11 samples in 1 s, since `bench` measures lag there. It is no fault test. It does not check the lag's value, and a sampled create that never appears is dropped after 30 s without a report, which can only favour OpenSearch. |
 
