@@ -56,7 +56,7 @@ million on one node would take 0.6 GB by extrapolation. The search cache stays u
 | 0 | 0 | 176 | 2,037 | 22 |
 
 The guess was a cliff. Half the cache keeps nine tenths of the gain, probably because small segments are cached first and a search's cost is
-mostly per segment. At the default ratio the last few copies did not fit either: the cache had 50 bytes per listing, against 58 at 12 million.
+mostly per segment. At the default ratio the cache had 50 bytes per listing, against 58 at 12 million, so some copies may not have fitted.
 
 **Again after [merges were capped](rebuild-speed.md)** (`48ca271`, with huge pages and twice the writes), at 6 and 12 million: 74 and 86 µs per
 write, 118 and 173 per search, 407 and 760 MB of cache, and 8.7 and 17.3 GB with peaks of 10.4 and 20.2. The peak fell from 1.6 and 1.3 times the
@@ -116,7 +116,7 @@ disk is fast, which hid that. With 0.5 ms added to each block that a lookup read
 | **In the page cache.** Highest thousands of writes/s | 49, 47, 60 | | 51, 47, 53 |
 
 Both remedies end at the 4 cores' limit of about 20,000. The prefetch loses up to a fifth of the highest rate on a fast disk with saturated cores,
-where the wait for a core makes reads look slow. With a threshold of 70 µs it had lost a third at 12 million, which is why it is 250. In the page
+where the wait for a core makes reads look slow. With a threshold of 70 µs it had lost up to a third, in single runs at four sizes, which is why it is 250. In the page
 cache it stayed off: the read calls per write were equal.
 
 ## Left
