@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code _seq_no}: numeric doc values.
  *   <li>{@code _source}: binary doc values with the format version, the document version, the id and the source, so
  *       that a hit costs one uncompressed read. A CRC-32C follows, because Lucene does not verify a file's checksum on
- *       a random read, and these bytes go to clients and into rebuilds unparsed. The checksum is combined with the {@code _seq_no}, so that another document's value fails it too.
+ *       a random read, and these bytes go to clients and into rebuilds unparsed. The checksum is combined with the
+ *       {@code _seq_no}, so that another document's value fails it too.
  * </ul>
  */
 public final class StoredDocuments {

@@ -34,6 +34,8 @@ public interface EventLoop extends Executor {
         return elapsed;
     }
 
-    /** Runs {@code task} repeatedly, about once per scaled {@code interval}, with at least half of it before each run. */
+    /**
+     * Runs {@code task} repeatedly, about once per scaled {@code interval}, with at least half of it before each run.
+     */
     Timer schedulePeriodically(Duration interval, Runnable task);
 }

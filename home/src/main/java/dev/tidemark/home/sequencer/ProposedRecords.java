@@ -23,7 +23,10 @@ public final class ProposedRecords {
         var _ = entries.offer(new Entry(epochId, firstSeqNo, records));
     }
 
-    /** Returns the records of the committed {@code entry} or null, and discards those of earlier entries and other epochs. */
+    /**
+     * Returns the records of the committed {@code entry} or null, and discards those of earlier entries and other
+     * epochs.
+     */
     public @Nullable List<LogRecord> takeRecords(LogEntry entry) {
         long firstSeqNo = entry.batch().firstSeqNo();
         for (Entry head = entries.peek(); head != null; head = entries.peek()) {

@@ -35,7 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Proposer {
     private static final int FULL_BATCH_BYTES = 512 << 10;
 
-    /** Batches this large arise when the leader is short of CPU time, and their size makes up for a weaker compression. */
+    /**
+     * Batches this large arise when the leader is short of CPU time, and their size makes up for a weaker compression.
+     */
     private static final int FAST_COMPRESSION_BYTES = 320 << 10;
 
     /** The size of a batch after which the next one gets the whole batch interval. */

@@ -41,8 +41,9 @@ final class RequestQueue {
     }
 
     /**
-     * Shortens the turns of a request once {@code sequenced} has emitted far more than its size suggested, as a small update
-     * of a large document does. Its items that are in slices are withdrawn, so that other requests do not wait for them.
+     * Shortens the turns of a request once {@code sequenced} has emitted far more than its size suggested, as a small
+     * update of a large document does. Its items that are in slices are withdrawn, so that other requests do not wait
+     * for them.
      */
     void noteRecordBytes(Item sequenced, int recordBytes) {
         PendingRequest request = sequenced.request();

@@ -142,8 +142,8 @@ public final class Sequencer {
     }
 
     /**
-     * Slices end in order, so the workers idle behind one that is descheduled unless many more are in flight. But a new request
-     * waits for all of them, so under flow control they are few.
+     * Slices end in order, so the workers idle behind one that is descheduled unless many more are in flight. But a new
+     * request waits for all of them, so under flow control they are few.
      */
     private long computeMaxSliceCount() {
         double admittedSliceCount =

@@ -52,9 +52,9 @@ final class Database implements AutoCloseable {
     private final SourceDictionaries dictionaries;
 
     /**
-     * Only the writer fills it, after each write batch and before that batch counts as readable. So a cached row is at most
-     * one unfinished write behind RocksDB. Rows of a deleted index stay until they are evicted; no write reads them,
-     * because index ids never repeat.
+     * Only the writer fills it, after each write batch and before that batch counts as readable. So a cached row is at
+     * most one unfinished write behind RocksDB. Rows of a deleted index stay until they are evicted; no write reads
+     * them, because index ids never repeat.
      */
     private final RowCache rowCache;
 

@@ -28,7 +28,8 @@ import org.rocksdb.Status;
  *
  * <p>The database is the subdirectory with the highest number, so that one rename replaces it atomically. Once a
  * corruption has been found, every operation fails with status 503 until the state is replaced. Any other I/O error has
- * the same effect until {@link #reopenDatabase}. Thread-safe, but calls that change the state must not overlap each other.
+ * the same effect until {@link #reopenDatabase}. Thread-safe, but calls that change the state must not overlap each
+ * other.
  */
 public final class DocumentStore implements DocumentReader, AutoCloseable {
     private interface DatabaseOperation<T> {

@@ -9,7 +9,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Overlaps the disk reads of a store that is larger than memory, where each worker would wait for one read at a time. A
- * prefetch is a lookup whose result is discarded, so it affects only the caches. See journal/large-data.md. Thread-safe.
+ * prefetch is a lookup whose result is discarded, so it affects only the caches. See journal/large-data.md.
+ * Thread-safe.
  */
 public final class PrefetchingReader implements DocumentReader {
     private static final int THREAD_COUNT = 32;

@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies records in front of an {@link IndexWriter}, so that a tick costs no flush. New documents go to a buffer in
- * memory, and deletions to bit sets. Every few seconds a background thread passes both to the writer, which nothing else
- * modifies meanwhile. An id has at most one live document in all segments. Not thread-safe.
+ * memory, and deletions to bit sets. Every few seconds a background thread passes both to the writer, which nothing
+ * else modifies meanwhile. An id has at most one live document in all segments. Not thread-safe.
  */
 final class BufferedIndex {
     /** Bounds the documents that each commit stores as records, and the time until a merged segment is searched. */

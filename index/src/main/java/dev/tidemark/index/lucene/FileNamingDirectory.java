@@ -16,8 +16,8 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
 /** A memory-mapped directory whose write errors name the file. The JDK says only "No space left on device". */
 final class FileNamingDirectory extends MMapDirectory {
     /**
-     * A large file is synced as it grows. One sync of 400 MB stalled the other syncs of its disk, such as the relay's, for
-     * up to 190 ms; see journal/rebuild-speed.md.
+     * A large file is synced as it grows. One sync of 400 MB stalled the other syncs of its disk, such as the relay's,
+     * for up to 190 ms; see journal/rebuild-speed.md.
      */
     static final long SYNC_INTERVAL_BYTES = 16 << 20;
 

@@ -6,7 +6,10 @@ import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.DocIdSetIterator;
 
-/** Holds the norms of one field at a time in an array. The postings writer opens them per term, and reads one per posting. */
+/**
+ * Holds the norms of one field at a time in an array. The postings writer opens them per term, and reads one per
+ * posting.
+ */
 final class HeapNorms extends NormsProducer {
     private final NormsProducer delegate;
     private final int docCount;

@@ -47,9 +47,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of one replica. Each {@code commit-N} directory is a Lucene index, the documents that were not flushed to it, and a state file, which is
- * written last and deleted first. Each {@code scratch-N} directory belongs to a writer and is not durable. The
- * directories share their segment files through hard links.
+ * The files of one replica. Each {@code commit-N} directory is a Lucene index, the documents that were not flushed to
+ * it, and a state file, which is written last and deleted first. Each {@code scratch-N} directory belongs to a writer
+ * and is not durable. The directories share their segment files through hard links.
  */
 final class LuceneShardStorage implements ShardStorage {
     private static final Logger LOG = LoggerFactory.getLogger(LuceneShardStorage.class);

@@ -31,8 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An {@link IndexWriter} in a scratch directory, which records reach through a {@link BufferedIndex}. It never commits: {@link CommitFiles} makes any of its snapshots
- * durable elsewhere. The directory is deleted once the writer and all of its snapshots are closed.
+ * An {@link IndexWriter} in a scratch directory, which records reach through a {@link BufferedIndex}. It never commits:
+ * {@link CommitFiles} makes any of its snapshots durable elsewhere. The directory is deleted once the writer and all of
+ * its snapshots are closed.
  */
 final class LuceneWriter implements ShardWriter {
     private static final Logger LOG = LoggerFactory.getLogger(LuceneWriter.class);
@@ -224,8 +225,8 @@ final class LuceneWriter implements ShardWriter {
     }
 
     /**
-     * One buffer fills while the previous one is flushed. The snapshots of each older reader keep a further buffer on the
-     * heap, and while the read point stalls a replica holds dozens, so beyond four readers the buffers shrink.
+     * One buffer fills while the previous one is flushed. The snapshots of each older reader keep a further buffer on
+     * the heap, and while the read point stalls a replica holds dozens, so beyond four readers the buffers shrink.
      */
     private long computeMaxBufferBytes() {
         int readerCount = referenceCount.get() - 1;

@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Makes the large merges of a node wait for disk space. A merge keeps its inputs until it ends, and shards of one size
- * tend to merge at the same time, so together they could need as much again as the index. The largest also take turns, because each occupies a core and its size in page cache. Thread-safe.
+ * tend to merge at the same time, so together they could need as much again as the index. The largest also take turns,
+ * because each occupies a core and its size in page cache. Thread-safe.
  */
 final class MergeSpace {
     private static final long POLL_INTERVAL_MILLIS = 200;

@@ -7,7 +7,9 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** A segment and its current deletions, which the {@code IndexWriter} learns only at the next flush. Not thread-safe. */
+/**
+ * A segment and its current deletions, which the {@code IndexWriter} learns only at the next flush. Not thread-safe.
+ */
 abstract class MutableSegment {
     private FixedBitSet liveDocs;
     private int liveCount;
@@ -18,7 +20,9 @@ abstract class MutableSegment {
         liveCount = liveDocs.cardinality();
     }
 
-    /** Returns the doc id of the live document with {@code idTerm}, or -1. {@code hash} is its {@link IdFilter#hashId}. */
+    /**
+     * Returns the doc id of the live document with {@code idTerm}, or -1. {@code hash} is its {@link IdFilter#hashId}.
+     */
     abstract int findLiveDocId(BytesRef idTerm, int hash) throws IOException;
 
     /** Returns the documents, with none or some of the deletions. */

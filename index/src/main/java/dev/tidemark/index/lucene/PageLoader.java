@@ -8,8 +8,9 @@ import org.apache.lucene.store.MemorySegmentAccessInput;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the blocks of a random read of one mapped file. A page fault would also read the device's whole readahead window,
- * which can be 8 MB, and evict as much. Sequential reads are left to that readahead. See journal/heap-budget.md.
+ * Loads the blocks of a random read of one mapped file. A page fault would also read the device's whole readahead
+ * window, which can be 8 MB, and evict as much. Sequential reads are left to that readahead. See
+ * journal/heap-budget.md.
  *
  * <p>It changes no result. Thread-safe: a race on {@code readPeriods} can only add or omit a load.
  */
@@ -31,7 +32,10 @@ final class PageLoader {
         readPeriods = new short[blockCount];
     }
 
-    /** Precedes a read of the blocks from {@code startBlock} to {@code endBlock}, exclusive. Returns whether it loaded them. */
+    /**
+     * Precedes a read of the blocks from {@code startBlock} to {@code endBlock}, exclusive. Returns whether it loaded
+     * them.
+     */
     boolean loadBlocks(int startBlock, int endBlock, int epoch) {
         short period = (short) ((epoch >>> PERIOD_SHIFT) + RECENT_PERIOD_COUNT);
         boolean cached = true;

@@ -9,14 +9,18 @@ import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.TieredMergePolicy;
 import org.jspecify.annotations.Nullable;
 
-/** Lucene's tiered policy, which keeps each merge small beside its shard, and defers most merges during a backfill. Thread-safe. See journal/rebuild-speed.md. */
+/**
+ * Lucene's tiered policy, which keeps each merge small beside its shard, and defers most merges during a backfill.
+ * Thread-safe. See journal/rebuild-speed.md.
+ */
 final class ShardMergePolicy extends TieredMergePolicy {
     /** A lower floor leaves more segments to search; a higher one merges the same small segments more often. */
     private static final double FLOOR_SEGMENT_MEGABYTES = 4;
 
     /**
-     * Lucene's limit of 5 GB let a merge rewrite a whole shard, which doubled its disk and displaced it from the page cache.
-     * The limit grows only for a shard that would otherwise have over {@link #FULL_SEGMENT_COUNT} segments of that size.
+     * Lucene's limit of 5 GB let a merge rewrite a whole shard, which doubled its disk and displaced it from the page
+     * cache. The limit grows only for a shard that would otherwise have over {@link #FULL_SEGMENT_COUNT} segments of
+     * that size.
      */
     private static final double MIN_SEGMENT_LIMIT_MEGABYTES = 1024;
 
@@ -68,7 +72,10 @@ final class ShardMergePolicy extends TieredMergePolicy {
                 trigger, lowSpace ? selectSegments(segments, 2 * spaceMegabytes, context) : segments, context);
     }
 
-    /** Lucene would rewrite a larger segment alone, and select no other merge at the limit while that one waits for space. */
+    /**
+     * Lucene would rewrite a larger segment alone, and select no other merge at the limit while that one waits for
+     * space.
+     */
     private SegmentInfos selectSegments(SegmentInfos segments, double maxLiveMegabytes, MergeContext context)
             throws IOException {
         SegmentInfos selected = new SegmentInfos(segments.getIndexCreatedVersionMajor());

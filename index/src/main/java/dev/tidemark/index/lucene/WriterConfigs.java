@@ -17,7 +17,6 @@ import org.apache.lucene.store.Directory;
 
 /** The Lucene settings of a shard's writer. See journal/shard-apply.md. */
 final class WriterConfigs {
-
     private static final long LARGE_MERGE_BYTES = 32 << 20;
 
     /** Lucene stalls the flushes of a shard that has this many merges, running or waiting for disk space. */
@@ -32,7 +31,6 @@ final class WriterConfigs {
             UnaryOperator<Directory> wrapMergeOutput,
             IndexWriter.IndexReaderWarmer mergeWarmer,
             Consumer<Throwable> onMergeFailure) {
-
         return new IndexWriterConfig(schema.getAnalyzer())
                 .setCodec(new MergeCodec())
                 .setIndexSort(schema.getIndexSort())
@@ -59,7 +57,10 @@ final class WriterConfigs {
         }
     }
 
-    /** Runs large merges at low priority and within the free disk space, and reports a failed merge instead of throwing on its thread. */
+    /**
+     * Runs large merges at low priority and within the free disk space, and reports a failed merge instead of throwing
+     * on its thread.
+     */
     private static final class BackgroundMergeScheduler extends ConcurrentMergeScheduler {
         private final Consumer<Throwable> onFailure;
 

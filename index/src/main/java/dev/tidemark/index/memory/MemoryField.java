@@ -27,7 +27,10 @@ final class MemoryField {
     private final LongColumn points;
     private final AtomicReference<SortedPoints> sortedPoints = new AtomicReference<>(SortedPoints.EMPTY);
 
-    /** Holds numbers, ids in {@code valueTerms}, or the offset and length of a range of {@code valueBytes} or the spill file. */
+    /**
+     * Holds numbers, ids in {@code valueTerms}, or the offset and length of a range of {@code valueBytes} or the spill
+     * file.
+     */
     private final LongColumn values;
 
     private final TermTable valueTerms;

@@ -59,7 +59,10 @@ public final class MemoryReader extends LeafReader {
         return SlowCodecReaderWrapper.wrap(new MemoryReader(sortedFields, sortedOrder));
     }
 
-    /** Returns the highest or lowest value of a numeric field in the first few, or all, blocks of {@link #BLOCK_SIZE} documents. */
+    /**
+     * Returns the highest or lowest value of a numeric field in the first few, or all, blocks of {@link #BLOCK_SIZE}
+     * documents.
+     */
     public long[] listBlockExtremes(String name, boolean maxima) {
         MemoryField.View field = fields.get(name);
         return field == null || order.isSorted() ? new long[0] : field.values().listBlockExtremes(maxima);

@@ -35,7 +35,8 @@ public final class MemorySegment {
     }
 
     /**
-     * With a {@code spillFile}, the segment takes a fifth of the heap and less time per document, but its readers support only one {@link MemoryReader#sortForFlush}, after the last document.
+     * With a {@code spillFile}, the segment takes a fifth of the heap and less time per document, but its readers
+     * support only one {@link MemoryReader#sortForFlush}, after the last document.
      */
     public MemorySegment(Analyzer analyzer, Vocabularies vocabularies, @Nullable SpillFile spillFile) {
         this.analyzer = analyzer;

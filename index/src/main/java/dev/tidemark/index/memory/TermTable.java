@@ -49,8 +49,8 @@ final class TermTable {
     }
 
     /**
-     * Sets the term ids of {@code batch}. A lookup is three dependent cache misses, so each is first taken for all tokens
-     * in a loop of its own, in which the processor overlaps them.
+     * Sets the term ids of {@code batch}. A lookup is three dependent cache misses, so each is first taken for all
+     * tokens in a loop of its own, in which the processor overlaps them.
      */
     void addTerms(TokenBatch batch) {
         int[] values = batch.termIds;
@@ -108,8 +108,8 @@ final class TermTable {
     }
 
     /**
-     * Returns the slot of {@code term}, or the first slot that was empty at {@code termCount}. A slot changes once, from
-     * 0 to a value above the term count of every earlier view, so a racing read has the same result either way.
+     * Returns the slot of {@code term}, or the first slot that was empty at {@code termCount}. A slot changes once,
+     * from 0 to a value above the term count of every earlier view, so a racing read has the same result either way.
      */
     private static int findSlot(int[] slots, int[] offsets, byte[] bytes, int termCount, BytesRef term, int hash) {
         int mask = slots.length - 1;

@@ -116,7 +116,10 @@ final class CommitKeeper {
                 .orElse(startSeqNo);
     }
 
-    /** Keeps the commit for the next request of {@code peerNode}, in place of any other. Returns false if it has been deleted. */
+    /**
+     * Keeps the commit for the next request of {@code peerNode}, in place of any other. Returns false if it has been
+     * deleted.
+     */
     boolean renewLease(String peerNode, long commitId) {
         Predicate<Commit> matchesId = commit -> commit.id() == commitId;
         boolean exists =
@@ -192,7 +195,10 @@ final class CommitKeeper {
         });
     }
 
-    /** Verifies the next part of the newest commit if that is due, or all of it if {@code forced}. Searches verify only the blocks that they read. */
+    /**
+     * Verifies the next part of the newest commit if that is due, or all of it if {@code forced}. Searches verify only
+     * the blocks that they read.
+     */
     void maybeScrub(boolean forced) {
         if (scrubbing || commits.isEmpty() || (!forced && loop.getNanoTime() - nextScrubNanos < 0)) {
             return;
@@ -208,7 +214,10 @@ final class CommitKeeper {
         });
     }
 
-    /** Keeps the newest commit, the newest exact one at or before the point, and the exact ones past the point. Without {@code keepsLeases}, it keeps no other commit for a peer. */
+    /**
+     * Keeps the newest commit, the newest exact one at or before the point, and the exact ones past the point. Without
+     * {@code keepsLeases}, it keeps no other commit for a peer.
+     */
     void pruneCommits(long pointSeqNo, boolean keepsLeases) {
         long baseSeqNo = findExactCommit(pointSeqNo).map(Commit::getSeqNo).orElse(0L);
         retireCommits(

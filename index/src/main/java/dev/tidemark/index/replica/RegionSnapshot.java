@@ -66,8 +66,9 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
     }
 
     /**
-     * Returns whether this node restores its replica of {@code shard}. One that has moved elsewhere is restored only while
-     * every new holder is down or has failed: it serves the old point, which would otherwise stall until one is back.
+     * Returns whether this node restores its replica of {@code shard}. One that has moved elsewhere is restored only
+     * while every new holder is down or has failed: it serves the old point, which would otherwise stall until one is
+     * back.
      */
     boolean isRestoredHere(ShardId shard) {
         List<String> placedNodes = listPlacedNodes(shard);

@@ -227,7 +227,9 @@ public final class ReplicaManager {
         }
     }
 
-    /** No read point can need a replica that has never been exact, and its backfill starts again when there is space. */
+    /**
+     * No read point can need a replica that has never been exact, and its backfill starts again when there is space.
+     */
     private void discardOneBackfill(RegionSnapshot current) {
         for (Map.Entry<ShardId, Slot> entry : slots.entrySet()) {
             ShardId shard = entry.getKey();
@@ -258,8 +260,9 @@ public final class ReplicaManager {
     }
 
     /**
-     * Withdraws an obsolete replica, and deletes it once a view from after the withdrawal still has no use for it. An older
-     * view can miss a catalog that places the replica here again, or a peer that has deleted its copy because of this one.
+     * Withdraws an obsolete replica, and deletes it once a view from after the withdrawal still has no use for it. An
+     * older view can miss a catalog that places the replica here again, or a peer that has deleted its copy because of
+     * this one.
      */
     private void retireShard(ShardId shard, Slot slot, RegionLink.View view) {
         slot.obsoleteCatalogSeqNo =
@@ -287,7 +290,10 @@ public final class ReplicaManager {
         }
     }
 
-    /** After a restart, the replay of a generation that is being built would take half of the CPU from the serving one's. */
+    /**
+     * After a restart, the replay of a generation that is being built would take half of the CPU from the serving
+     * one's.
+     */
     private boolean awaitsServingReplicas(ShardId shard) {
         RegionSnapshot current = findRegion().orElseThrow();
         // Only an open replica can be discarded, which a serving one may need on a full disk.

@@ -9,8 +9,8 @@ import java.util.Map;
 /** What the replicas of a node may use for restoring themselves, during one update of all of them. */
 final class RestoreBudget {
     /**
-     * More copies share the same link, so each takes longer. Its peer keeps the commit on disk meanwhile, and the replay
-     * after it grows. The limit is per index, so that a small index does not wait for a large one.
+     * More copies share the same link, so each takes longer. Its peer keeps the commit on disk meanwhile, and the
+     * replay after it grows. The limit is per index, so that a small index does not wait for a large one.
      */
     private static final int MAX_COPY_COUNT = 2;
 

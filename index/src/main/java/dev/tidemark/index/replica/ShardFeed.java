@@ -227,7 +227,10 @@ final class ShardFeed implements ShardApplier.Owner {
         }
     }
 
-    /** Stops the growth of a replica that is not exact. A backfill keeps what it has copied, and continues as after a gap. */
+    /**
+     * Stops the growth of a replica that is not exact. A backfill keeps what it has copied, and continues as after a
+     * gap.
+     */
     private void pauseRestore() {
         if (phase instanceof Copying(CommitCopy copy)) {
             copy.cancelCopy();

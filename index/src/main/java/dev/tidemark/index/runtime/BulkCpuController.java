@@ -3,7 +3,8 @@ package dev.tidemark.index.runtime;
 /**
  * Finds the CPU time that live replication and searches leave over on one node (I7). The limit grows linearly while
  * neither is delayed, and otherwise falls below the time in use; never below a tenth of the cores. The signal is the
- * delay itself, so it also covers merges, garbage collection and other tenants. The limit also leaves some of the machine idle, because a saturated one delays searches outside this process too. Not thread-safe.
+ * delay itself, so it also covers merges, garbage collection and other tenants. The limit also leaves some of the
+ * machine idle, because a saturated one delays searches outside this process too. Not thread-safe.
  */
 final class BulkCpuController {
     /** A third of the 750 ms of lag that a rebuild may cause remains for the node, and spikes need a margin. */

@@ -13,13 +13,16 @@ import java.util.function.LongSupplier;
 
 /**
  * Starts bulk tasks in order, within the CPU limit of a {@link BulkCpuController}. A task is charged its thread's CPU
- * time when it ends. The flushes and merges of a backfill have threads of their own, and take turns with the tasks through a {@link Throttle}. The callers bound the queue. Thread-safe; the state is confined to the event loop.
+ * time when it ends. The flushes and merges of a backfill have threads of their own, and take turns with the tasks
+ * through a {@link Throttle}. The callers bound the queue. Thread-safe; the state is confined to the event loop.
  */
 public final class BulkExecutor implements Executor {
     private static final Duration TIMER_INTERVAL = Duration.ofMillis(20);
     private static final long CONTROL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
 
-    /** The CPU time of one turn of a throttled thread: more than the flush of a chunk needs, so that flushes keep up. */
+    /**
+     * The CPU time of one turn of a throttled thread: more than the flush of a chunk needs, so that flushes keep up.
+     */
     private static final long TURN_NANOS = Duration.ofMillis(30).toNanos();
 
     /** Ends the wait if the event loop has stopped. */
@@ -68,7 +71,10 @@ public final class BulkExecutor implements Executor {
     private long intervalStartNanos;
     private long intervalCpuNanos;
 
-    /** {@code threadCpuNanos} returns the CPU time of the calling thread; {@code headroomCores} is a {@link CpuHeadroom}. */
+    /**
+     * {@code threadCpuNanos} returns the CPU time of the calling thread; {@code headroomCores} is a {@link
+     * CpuHeadroom}.
+     */
     public BulkExecutor(
             EventLoop loop,
             Pools pools,

@@ -6,7 +6,8 @@ import java.util.function.DoubleSupplier;
 
 /**
  * Measures the idle CPU time of the machine beyond a reserve for searches. A search crosses several threads and the
- * kernel's network stack, and on a saturated machine it waits at each, whatever the priority of bulk work. Not thread-safe.
+ * kernel's network stack, and on a saturated machine it waits at each, whatever the priority of bulk work. Not
+ * thread-safe.
  */
 public final class CpuHeadroom implements DoubleSupplier {
     /** The reserve equals the cores that searches use, up to this share of all cores. */

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bounded queue and the threads of an index node's reads. Most reads take less time than waking a thread with cold
  * caches and writing a response, and gateways send them in batches. So one worker runs several in a row and completes
- * them together. A read that is slow delays the others by one or two {@link #CHECK_INTERVAL}s, after which further workers
- * start. See journal/search-speed.md. Thread-safe.
+ * them together. A read that is slow delays the others by one or two {@link #CHECK_INTERVAL}s, after which further
+ * workers start. See journal/search-speed.md. Thread-safe.
  */
 final class SearchWorkers {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(2);
@@ -39,7 +39,10 @@ final class SearchWorkers {
     private final ExecutorService pool = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("search-", 0).daemon().factory());
 
-    /** Runs the workers during an overload, so that the searches then yield to replication but outrank merges and backfills. */
+    /**
+     * Runs the workers during an overload, so that the searches then yield to replication but outrank merges and
+     * backfills.
+     */
     private final ExecutorService lowPriorityPool = Executors.newCachedThreadPool(ThreadPriority.createOverloadFactory(
             Thread.ofPlatform().name("search-overload-", 0).daemon().factory()));
 

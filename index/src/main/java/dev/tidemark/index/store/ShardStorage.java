@@ -20,7 +20,10 @@ public interface ShardStorage extends AutoCloseable {
 
     Snapshot openSnapshot(Commit commit) throws IOException;
 
-    /** Prepares the snapshot that ends a backfill, and its writer, for searches, in a bounded time. It changes no result. */
+    /**
+     * Prepares the snapshot that ends a backfill, and its writer, for searches, in a bounded time. It changes no
+     * result.
+     */
     default void finishBackfill(Snapshot snapshot) throws IOException {}
 
     /**
@@ -34,7 +37,9 @@ public interface ShardStorage extends AutoCloseable {
     /** Reads every file of the commit, checks its checksum, and returns the bytes read. */
     long verifyCommit(long commitId) throws IOException;
 
-    /** As {@link #verifyCommit}, but it may read only a part of a large commit. The next call continues after that part. */
+    /**
+     * As {@link #verifyCommit}, but it may read only a part of a large commit. The next call continues after that part.
+     */
     default long scrubCommit(long commitId) throws IOException {
         return verifyCommit(commitId);
     }
