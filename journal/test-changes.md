@@ -254,3 +254,14 @@ node, which never does. The restarts and the checks are unchanged.
 
 **Verdict: as strict.** The lease is taken at the same point and lasts the same 30 s. Its response was ignored, so a refusal would
 have left no commit to keep; a refusal now fails the test.
+
+## The campaign's layout after run 4
+
+The reader found this change in the driver, before the run. Four regions keep their three nodes with all roles, and get four
+index nodes in place of two. The farthest has five, all of which get faults. The schedule has 26 slots in place of 23, and is
+drawn over the new nodes.
+
+**Verdict: less strict than run 4, so a pass does not show that run 4's failure is cured.** That failure needed one node to hold
+most of a region's shards and serve all of its twin's copies. Each node now holds about half as many, and a fault lands on a relay
+in 3 of 7 draws, not 3 of 5. The same seed also gives other faults. It is stricter in its length, and in the farthest region. It is a
+valid test of P1 for that hardware, and must be reported as that. The equally strict test is run 4's layout and schedule again.
