@@ -7,7 +7,45 @@ for queries that never repeat, 5x for the mix). Nothing measured them. `tidemark
 `docs/comparison.md`. All figures are CPU microseconds on a 32-core virtual machine that ran nothing else, though its host
 had other tenants. Tidemark had TLS and one copy; OpenSearch had no TLS. Search costs leave out the log nodes.
 
-## Results
+## `baseline` and `3a7f7e8`, alternately
+
+The plan was three runs of each at 4M listings and 20,000 writes/s. Run 4 exceeded its timeout of 620 s, and the script then
+halved the listings and the write rate, as it was written to do. So no size has three runs. The command is in
+`docs/performance.md`: 2 shards, 1,500 searches/s, 4 rounds, 30 s of writes alone. Each commit ran its own `compare`. That of
+`baseline` counts the log nodes in a search; their share (-121 and -169, 148 and 203, 50 and 14) is subtracted here.
+
+| run | 1 | 2 | 2 | 3 | 5 | 6 | 6 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Engine | `baseline` | `3a7f7e8` | OpenSearch | `baseline` | `baseline` | `3a7f7e8` | OpenSearch |
+| Listings | 4M | 4M | 4M | 4M | 2M | 2M | 2M |
+| Writes/s | 20,000 | 20,000 | 20,000 | 20,000 | 10,000 | 10,000 | 10,000 |
+| Write | 281 | 236 | 603 | 223 | 345 | 261 | 433 |
+| index, relays, gateways, log | 161, 54, 49, 16 | 136, 46, 40, 14 | | 143, 36, 32, 13 | 178, 78, 65, 25 | 119, 68, 54, 20 | |
+| Search, mix | 779 | 800 | 3,931 | 1,299 | 931 | 466 | 3,875 |
+| index, relays, gateways | 261, 127, 391 | 247, 132, 420 | | 707, 156, 435 | 412, 94, 425 | 157, 45, 263 | |
+| Search, never repeated | 1,072 | 840 | 5,748 | 1,232 | 1,275 | 436 | 3,994 |
+| index, relays, gateways | 534, 114, 424 | 284, 153, 403 | | 559, 226, 448 | 780, 79, 416 | 36, 143, 256 | |
+| Lag p50, p99, ms | 2,949, 5,341 | 81, 150 | 4,358, 6,947 | 109, 186 | 93, 156 | 70, 125 | 1,303, 2,277 |
+| Write p50, p99, ms | 26, 291 | 14, 171 | 18, 619 | 17, 35 | 14, 27 | 10, 21 | 10, 233 |
+| Mix p50, p99, ms | 21, 659 | 12, 30 | 48, 565 | 7.7, 22 | 6.9, 17 | 8.1, 17 | 4.9, 90 |
+| Never repeated p50, p99, ms | 51, 770 | 12, 41 | 139, 868 | 7.7, 18 | 7.3, 18 | 8.4, 16 | 5.3, 79 |
+| Load, s | 156 | 94 | 73 | 108 | 57 | 41 | 41 |
+| Violations | 378,041 | 0 | 104,354 | 0 | 0 | 0 | 0 |
+| Wall time of the run, s | 361 | 619 | | 290 | 224 | 427 | |
+| CPU time that the host withheld, s | 1,538 | 1,177 | | 13 | 4 | 59 | |
+
+- Run 4 (`3a7f7e8`, 4M, 19 s withheld) has no figures, because `compare` prints them only at its end. OpenSearch refused 61,475
+  requests in the phase of writes alone and took 65 s to become idle. The timeout came after that.
+- OpenSearch's violations in runs 2 and 4 are failed requests. Those printed were 429s of its parent circuit breaker, so the
+  limit at 20,000 writes/s seems to be its heap, 8 GB with the parallel collector. A larger heap, G1, and
+  `indices.breaker.total.use_real_memory=false` were not tried; try them before another run at this rate.
+- Of run 1's violations, 374,484 are lags above the limit. The kind of the other 3,557 was not captured.
+- 5,000 searches gave equal answers in runs 2 and 6, after 633,722 and 28 listings had been rewritten in OpenSearch.
+- The index node's 36 us for a search that never repeats, in run 6, is below its 157 for the mix. That is noise, and the ratio
+  of 9.2 is probably too high. With 330 us added, the ratios of run 6 would be 4.9 for the mix and 5.2.
+- At 4M, `3a7f7e8`'s write cost lies inside the range of `baseline`, and so does its cost for the mix.
+
+## Earlier results
 
 One run each.
 
