@@ -1,0 +1,53 @@
+# The first runs with 20 million listings
+
+## Why
+Every earlier run on separate machines had 2 million listings. Tuning on one machine had left us expecting that a rebuild's CPU would
+be the first limit at full size, and that steady load would look the same. The rig is that of `docs/performance.md`. Its farthest region has six
+4-core index nodes in place of three of 8 cores, because two generations of four shards do not fit one 24 GiB disk. That choice cost
+more than we expected: each node pays half a core for its tunnel, and one merge takes a quarter of it.
+
+## Steady load, in order
+Each row is one run on the same machines, so differences of a few percent mean nothing.
+
+| commit | lag p50, p99.9 | acknowledgement p50, p99 | search p99 | what happened |
+| --- | --- | --- | --- | --- |
+| `97da364`, 100 s | 251, 449 (537 in a region with a busy host) | 26, 72 | 42 | No large merge fell into the run. |
+| `baseline`, 180 s, on the data of the row above | 692, 1,720 | 41, 120 | 573 | It served 2,717 of 4,500 searches/s. |
+| `c5be548`, 240 s | 233, 889 | 20, 52 | 1,065 | p50 was 221 and search p99 about 44, until all twelve replicas began to rewrite their one 4.4 GB segment together. |
+| `c5be548`, 45 s, after those merges | 228, 420 | 19, 32 | 127 | |
+| `f1c57bd`, 180 s, just after a rebuild | 245, 610 | 21, 48 | 90 | Merges are capped ([rebuild-speed.md](rebuild-speed.md)). One stall at home. |
+
+The first row would have been a pleasant result to stop at, and it was luck: a run of 100 s is shorter than the merge cycle. Search
+p99 has doubled since that row and we do not know why. More segments after the rebuild, 50 ms ticks and a busier host under one gateway
+are the candidates.
+
+A thread at 99% in `top -H` on every node cost us five minutes. That `top` reports the whole process on the main thread's line.
+
+## The write ceiling
+| commit | saved writes/s of 100,000 | the leader's 8 cores |
+| --- | --- | --- |
+| `97da364` | 65,000 to 75,000 | 6.2 in the process, 0.7 idle |
+| `c5be548` | 62,000 to 88,000 | 4.9 in the process, 1.7 idle: too few slices in flight ([write-latency.md](write-latency.md)) |
+
+## Overload
+On `97da364`, 11,000 searches/s on those 24 cores gave 5,200/s of goodput, pushed lag past 3 s, and made flow control delay all writers.
+[search-peak.md](search-peak.md) has the changes. The overload has not been repeated on separate machines.
+
+## Rebuilds
+| commit | from home, documents/s | the region with searches |
+| --- | --- | --- |
+| `97da364`, aborted after 180 s | 26,000 to 38,000, at 85 to 95% CPU in every region | 40% of the run's searches refused; lag up to 5.7 s |
+| `6f91595` | 128,000 at home; elsewhere the link's 33,000 to 38,000 | 14% refused; lag up to 4.0 s; then its disks filled |
+
+Halving the CPU per document moved the limit to the link, and did little for the searching region. Its trouble was memory, which no profile of CPU
+showed: the collector ran out of heap with three quarters of it garbage, and the page cache refaulted 80 GB, because the disks'
+readahead was 8 MB. [heap-budget.md](heap-budget.md) has both. The disks filled because a backfill did not merge, so the new generation also held
+ten minutes of overwritten documents. We finished that rebuild by lowering the region to one copy.
+
+During the local rebuild we raised the copies again before that region had finished, which delayed its cutover by two minutes. Its time is
+therefore that of the last backfill, from the node's log.
+
+## Mistakes of method
+- A wait for a progress line that never came held the machines for seven idle minutes.
+- `baseline` opened data that a later commit had written, after an overload and an aborted rebuild. That saved a load, and may have cost it some speed.
+- The first run with faults used two gateways for 4,500 searches/s, which doubled search latency before any fault.
