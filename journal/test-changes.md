@@ -265,3 +265,13 @@ drawn over the new nodes.
 most of a region's shards and serve all of its twin's copies. Each node now holds about half as many, and a fault lands on a relay
 in 3 of 7 draws, not 3 of 5. The same seed also gives other faults. It is stricter in its length, and in the farthest region. It is a
 valid test of P1 for that hardware, and must be reported as that. The equally strict test is run 4's layout and schedule again.
+
+## The auditor stays outside a partition between two regions
+
+One fault of the campaign cuts the link between `ap` and home for 5 s. The driver put every machine of both regions on the two sides,
+and the audit runs on a machine at home. So in run 5 the audit could not reach `ap`'s gateways for those 5 s, and reported 267 lag
+violations and one of availability, all in that period. `bench`'s process in `ap` got answers throughout, with a maximum lag of 1.6 s.
+
+The audit's machine is now on neither side, and reaches both. Every server of `ap` still loses every server at home, and the audit now
+observes `ap` during the cut. Run 6 otherwise has the layout, weights and schedule of run 4, extended from 23 to 26 slots. Its links to home
+had 480 Mbit/s in place of 200 while another cluster, which took about 200 of them, ran beside it for the first minutes.
