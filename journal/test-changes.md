@@ -275,3 +275,17 @@ violations and one of availability, all in that period. `bench`'s process in `ap
 The audit's machine is now on neither side, and reaches both. Every server of `ap` still loses every server at home, and the audit now
 observes `ap` during the cut. Run 6 otherwise has the layout, weights and schedule of run 4, extended from 23 to 26 slots. Its links to home
 had 480 Mbit/s in place of 200 while another cluster, which took about 200 of them, ran beside it for the first minutes.
+
+**Verdict: run 5's test was wrong, and moving the auditor is as strict. Run 6 is close to run 4, but not shown to be as strict.**
+
+- The violations are an artefact. The audit's gap in `ap` (16:44:53.2 to 58.4) matches the cut, and it counts an unanswered read as late.
+  `ap` was receiving from `us-west` by 53.8, and its `bench` process had no failed request in the cut. Lag peaked at 1.2 s there, and
+  `lag_ms` at 2.6 s; 1.6 s is the whole run's maximum. Only 8 of the 267 are printed, but no other 15 s period exceeds 1.4 s.
+  Run 5 still has no audit of `ap` for those 5 s, so it is not a pass.
+- The audit still holds `ap` to 3 s during the cut. `ap` keeps its other links, so this tests rerouting, not an isolated region.
+- Node counts and roles equal run 4's. **The weights differ:** the driver gives six of `au`'s eight index nodes 50, and 100 in run 4's
+  layout. That moves replicas off the 4-core nodes. The four regions with run 4's failing layout are unchanged.
+- **The links are less strict.** 480 less about 200 leaves 280 Mbit/s, and all 480 once the other cluster stops, unless the cap was
+  lowered then. That can shorten catch-ups and rebuilds. Report a pass with both differences; it does not show P1 at 200 Mbit/s.
+
+The reader saw run 5's output and the current driver, but not run 6's output or link settings, nor run 4's fault list.
