@@ -112,3 +112,12 @@ concentrated the replicas on two nodes instead. Three more things showed:
 - The balancer moved replicas about 26 times, because a down node and each rebuild of the audit's index changed the totals.
 - A log node needed over 30 s to catch up after an old disk or a 17 s outage. Health now says so, and the driver skipped those slots.
 - A partition, which the driver does not gate on health, hit `us-west` while it was yellow.
+
+### Run 5, `a03c0e2`: clean, but for a fault of the driver
+Four index nodes in each region beside the three with all roles (five in the farthest), which is easier than run 4. In 900 s there were 143 faults: 37 kills, 29 pauses,
+17 old and 17 empty disks, 12 power losses, 12 partitions, 11 full disks and 8 clock steps. At least 14 hit the leader. Another 13 were skipped, nearly all because a
+log node was still catching up.
+
+`bench` had no violation: 26.9 million saved writes, a **maximum lag of 1,679 ms** from the scheduled time, and at most 789 ms without a saved write. `verify` was clean
+on 100 replicas. The audit (429,009 writes, 472,026 reads) reported 268 violations, all in the 5 s in which the driver had cut the audit's own machine off from `ap`
+([test-changes.md](test-changes.md)). So it is no pass.

@@ -289,3 +289,6 @@ had 480 Mbit/s in place of 200 while another cluster, which took about 200 of th
   lowered then. That can shorten catch-ups and rebuilds. Report a pass with both differences; it does not show P1 at 200 Mbit/s.
 
 The reader saw run 5's output and the current driver, but not run 6's output or link settings, nor run 4's fault list.
+
+The author adds two facts. Run 4 did give those six nodes a weight of 50; the driver's line for its layout was replaced when run 6's was written. And the caps
+went back to 200 Mbit/s after 222 s, when the other cluster stopped. By then the rebuild from home had ended, sooner than in run 4.

@@ -33,6 +33,9 @@ A thread at 99% in `top -H` on every node cost us five minutes. That `top` repor
 | --- | --- | --- |
 | `97da364` | 65,000 to 75,000 | 6.2 in the process, 0.7 idle |
 | `c5be548` | 62,000 to 88,000 | 4.9 in the process, 1.7 idle: too few slices in flight ([write-latency.md](write-latency.md)) |
+| `a03c0e2`, regions fed by followers | 100,000 for 15 s, then 83,000 to 93,000 | 5.6 in the process, 1.3 idle. The farthest region's index nodes had 0.3 to 0.8 of 4 cores idle, and flow control's limit dipped to the write rate. |
+
+The last row has two near limits, so more index cores alone may not reach 100,000. The switch's own gain was not measured.
 
 ## Overload
 On `97da364`, 11,000 searches/s on those 24 cores gave 5,200/s of goodput, pushed lag past 3 s, and made flow control delay all writers.
@@ -51,6 +54,19 @@ ten minutes of overwritten documents. We finished that rebuild by lowering the r
 
 During the local rebuild we raised the copies again before that region had finished, which delayed its cutover by two minutes. Its time is
 therefore that of the last backfill, from the node's log.
+
+## The outage
+The cut region was current 250 s after 900 s of outage. To save time we ran this beside a fault campaign, on another cluster in the same
+regions, with the links widened by that cluster's 75 Mbit/s. Each time that cluster was *loaded*, though, it filled the links, and this one's lag
+reached 9 to 19 s with refused writes: once in the warm-up, and once two minutes after the catch-up. From 50 to 1,280 s no request failed,
+and the connected regions stayed under 1.5 s. The cut also began 9 s before `bench` expected it, which that run reports as violations. The first 50 s show
+a real weakness: after a restart of all nodes, the searching region needed two minutes under load to work off its backlog.
+
+The 360 s for a link of 200 Mbit/s scales the last 175 s by the ratio of the spare rates, 204 to 129 Mbit/s.
+
+## Not done
+Round trips doubled, 0.1% loss at an MTU of 1,500, the rebuild again after [heap-budget.md](heap-budget.md), and `baseline` through an outage. No figure here has
+three alternating runs.
 
 ## Mistakes of method
 - A wait for a progress line that never came held the machines for seven idle minutes.
