@@ -310,8 +310,10 @@ final class ParentSelector {
                 && upstream.path().stream().noneMatch(context::isInRegion);
     }
 
+    /** A log node that lags behind this region's relays may be in a minority, which only a detour's progress shows. */
     private boolean isHealthyLogNode(Source source) {
         return source.address().role() == Role.LOG
+                && peerProgress.isCurrent(source.getProgressSeqNo())
                 && source.status().canServe(log.getHeadSeqNo())
                 && context.loop().getNanoTime() - source.receivedNanos()
                         < context.loop().scaleTimeout(DETOUR_POLL_SILENCE_NANOS);
