@@ -122,3 +122,14 @@ On commit `f27ba07`, seven failed. Four are in [simulation-routes.md](simulation
 ## The third run of 100,000 seeds
 
 Seeds 1 to 100,000 on commit `8aa8ae3`: none failed. It took 15 minutes on 40 cores.
+
+## The run after the speed work
+
+Seeds 3540, 5900 and 13547 failed, each with "a region has stopped serving fresh reads". All three replay on `fd18727`.
+
+| seed | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 3540 | A region that reached only a minority log node left a working detour for it, and stalled. | The log node was 81 records behind relay `ap-2`, but lag was judged only among the reachable log nodes. `ap-2` counted it as healthy, polled no other region and claimed direct access, which outranks its peer's detour. Only the timeout for a silent leader (3 s, 6 s at this seed's timer scale) would have ended that. | A log node that lags behind the region's relays is not healthy. The relay then polls the other regions, whose progress excludes that node. |
+| 5900, 13547 | A read was refused 107 and 112 ms after the region counted as current. | A defect of the checker. A partition had ended just as the lasting fault began, and the region counted as current with a lag bound of 2.9 s, of which 2.4 and 2.7 s predated that fault. The bound passed 3 s before the point's next tick. | See [test-changes.md](test-changes.md). |
+
+The first guess for 5900, that a relay was stuck behind its own child, was wrong: the trace shows it receiving from the leader.

@@ -292,3 +292,21 @@ The reader saw run 5's output and the current driver, but not run 6's output or 
 
 The author adds two facts. Run 4 did give those six nodes a weight of 50; the driver's line for its layout was replaced when run 6's was written. And the caps
 went back to 200 Mbit/s after 222 s, when the other cluster stopped. By then the rebuild from home had ended, sooner than in run 4.
+
+## The lag at which a region counts as current during a lasting fault
+
+`LastingFault` waits until every region is current, and then demands a lag of at most 3 s from every read. "Current" accepted
+the same 3 s, so it left no margin for lag that earlier faults had caused. Seeds 5900 and 13547 on `fd18727`, in simulated seconds:
+
+| seed | newest usable probe sent | earlier partition ends, lasting fault begins | current, with lag bound | read refused |
+| --- | --- | --- | --- | --- |
+| 5900 | 10.35 | 12.76 | 13.26, 2.9 s | 13.37 |
+| 13547 | 4.58 | 7.26 | 7.52, 2.9 s | 7.63 |
+
+Both refusals were correct, and came less than 0.7 s into the lasting fault. In 5900 the margin was shorter than the tick interval
+of 250 ms. "Current" now demands a lag of at most the time since the lasting fault began, clamped to between 1 s and 3 s.
+
+**Why it is as strict.** The region must meet a tighter demand within the same timeout. The reads that follow keep their limit
+and their duration. They start later only if the bound exceeds 1 s and reaches back before the lasting fault; a stall in that interval
+is then limited only by the convergence timeout, as is every stall before a region is current. With this change
+alone, seed 3540, a real defect, still fails at the same event. No second reader has checked this change yet.

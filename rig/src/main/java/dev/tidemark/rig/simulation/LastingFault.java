@@ -22,6 +22,9 @@ final class LastingFault {
     private static final Logger LOG = LoggerFactory.getLogger(LastingFault.class);
     private static final Duration MAX_LAG = Duration.ofSeconds(3);
 
+    /** The lag from earlier faults at which a region counts as current. */
+    private static final Duration MAX_INITIAL_LAG = Duration.ofSeconds(1);
+
     private static final Duration FAULT_DURATION = Duration.ofSeconds(1);
 
     /** Outlasts every lease, and the time for which relays keep the log of a silent node. */
@@ -50,6 +53,7 @@ final class LastingFault {
     private final List<SimulatedNode> affectedNodes = new ArrayList<>();
     private final List<Runnable> undoActions = new ArrayList<>();
     private final String description;
+    private final long startNanos;
 
     /** Injects the fault. No other fault may be in effect. */
     LastingFault(SimulatedCluster cluster, Workload workload, Partitions partitions) {
@@ -66,6 +70,7 @@ final class LastingFault {
         description = kind + " at node " + node.getSpec().name() + " or pair with "
                 + other.getSpec().name();
         LOG.info("injecting the lasting fault {}", description);
+        startNanos = cluster.getSimulation().getNanoTime();
         injectFault(kind, node, other);
     }
 
@@ -190,7 +195,13 @@ final class LastingFault {
         return SimulatedCluster.listGateways(nodes).stream()
                         .allMatch(gateway -> cluster.awaitResult(gateway.callHome(new GetCatalogRequest()))
                                 .isPresent())
-                && isServing(region, new FreshnessDemand(home.seqNo(), MAX_LAG, MAX_LAG));
+                && isServing(region, new FreshnessDemand(home.seqNo(), getMaxCurrentLag(), MAX_LAG));
+    }
+
+    /** A lag bound that earlier faults left just below {@code MAX_LAG} would exceed it before the next tick. */
+    private Duration getMaxCurrentLag() {
+        long elapsedNanos = cluster.getSimulation().getNanoTime() - startNanos;
+        return Duration.ofNanos(Math.clamp(elapsedNanos, MAX_INITIAL_LAG.toNanos(), MAX_LAG.toNanos()));
     }
 
     /** Reads each index that has all of its shards on unaffected nodes, through each unaffected gateway. */
