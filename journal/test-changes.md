@@ -309,4 +309,18 @@ of 250 ms. "Current" now demands a lag of at most the time since the lasting fau
 **Why it is as strict.** The region must meet a tighter demand within the same timeout. The reads that follow keep their limit
 and their duration. They start later only if the bound exceeds 1 s and reaches back before the lasting fault; a stall in that interval
 is then limited only by the convergence timeout, as is every stall before a region is current. With this change
-alone, seed 3540, a real defect, still fails at the same event. No second reader has checked this change yet.
+alone, seed 3540, a real defect, still fails at the same event.
+
+**Verdict: the old checker was wrong, but the new one is not as strict in every case.**
+
+- It was wrong. It counted a region as current before it had caught up after an outage, which P1 exempts. In replays of 5900 and 13547
+  on `c11883f`, the lag bound still passes 3 s, and is at most 0.4 s within 0.9 s of the partition's end.
+- **It loses one case.** A region meets the old condition with 2.5 s of earlier lag, and the lasting fault then stalls it for 10 s.
+  The old checker failed that; the new one waits up to 90 s and passes. To be as strict, keep the old condition, excuse refusals
+  for lag only in the fault's first 3 s, and keep reading past that time. The reader has not run this alternative.
+- Neither version limits the failover time. Seed 3540 passes although `ap` gets its detour 2.6 s into the fault and its lag bound
+  reaches 3.2 s (with doubled timeouts). That pass shows recovery, not P1 during the failover.
+- The `ParentSelector` fix is safe, by reading: it only polls other regions in more cases, and the history, endorsement and cycle checks
+  are unchanged. It does not apply if no relay of the region is ahead of the minority log node; that case still waits for the 3 s timeout.
+
+The reader replayed the three seeds on `c11883f` only, and did not check that 3540 fails with the checker's change alone.
