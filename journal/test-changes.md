@@ -324,3 +324,6 @@ alone, seed 3540, a real defect, still fails at the same event.
   are unchanged. It does not apply if no relay of the region is ahead of the minority log node; that case still waits for the 3 s timeout.
 
 The reader replayed the three seeds on `c11883f` only, and did not check that 3540 fails with the checker's change alone.
+
+**That version was replaced by the reader's alternative.** "Current" has its old condition again. Until 3 s after the lasting fault began, a read may
+wait for the lag to fall until that time; the reads then continue for their whole duration with no wait. The reader has not seen this code.

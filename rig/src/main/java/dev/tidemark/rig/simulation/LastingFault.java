@@ -22,9 +22,6 @@ final class LastingFault {
     private static final Logger LOG = LoggerFactory.getLogger(LastingFault.class);
     private static final Duration MAX_LAG = Duration.ofSeconds(3);
 
-    /** The lag from earlier faults at which a region counts as current. */
-    private static final Duration MAX_INITIAL_LAG = Duration.ofSeconds(1);
-
     private static final Duration FAULT_DURATION = Duration.ofSeconds(1);
 
     /** Outlasts every lease, and the time for which relays keep the log of a silent node. */
@@ -81,7 +78,6 @@ final class LastingFault {
                 .filter(region -> !listUnaffectedNodes(region).isEmpty())
                 .toList();
         long faultSeqNo = cluster.getHistory().getState().seqNo();
-        FreshnessDemand demand = new FreshnessDemand(0, MAX_LAG, Duration.ZERO);
         for (int attempt = 1; ; attempt++) {
             int failureCount = countReplicaFailures();
             if (!cluster.waitUntil(() -> areRegionsCurrent(regions, faultSeqNo), Convergence.TIMEOUT)) {
@@ -91,7 +87,10 @@ final class LastingFault {
             Duration duration =
                     cluster.getRandom().nextInt(LONG_FAULT_ODDS) == 0 ? LONG_FAULT_DURATION : FAULT_DURATION;
             if (!cluster.waitUntil(
-                    () -> !isServing(Scenario.selectElement(cluster.getRandom(), regions), demand), duration)) {
+                    () -> !isServing(
+                            Scenario.selectElement(cluster.getRandom(), regions),
+                            new FreshnessDemand(0, MAX_LAG, getRemainingGracePeriod())),
+                    duration.plus(getRemainingGracePeriod()))) {
                 break;
             }
             // An index that a delayed request creates, or a shard that moves, need not be served at once, and
@@ -195,13 +194,13 @@ final class LastingFault {
         return SimulatedCluster.listGateways(nodes).stream()
                         .allMatch(gateway -> cluster.awaitResult(gateway.callHome(new GetCatalogRequest()))
                                 .isPresent())
-                && isServing(region, new FreshnessDemand(home.seqNo(), getMaxCurrentLag(), MAX_LAG));
+                && isServing(region, new FreshnessDemand(home.seqNo(), MAX_LAG, MAX_LAG));
     }
 
-    /** A lag bound that earlier faults left just below {@code MAX_LAG} would exceed it before the next tick. */
-    private Duration getMaxCurrentLag() {
+    /** Until {@code MAX_LAG} after this fault began, an excess lag stems from earlier faults, and a read may wait. */
+    private Duration getRemainingGracePeriod() {
         long elapsedNanos = cluster.getSimulation().getNanoTime() - startNanos;
-        return Duration.ofNanos(Math.clamp(elapsedNanos, MAX_INITIAL_LAG.toNanos(), MAX_LAG.toNanos()));
+        return Duration.ofNanos(Math.max(0, MAX_LAG.toNanos() - elapsedNanos));
     }
 
     /** Reads each index that has all of its shards on unaffected nodes, through each unaffected gateway. */
