@@ -43,9 +43,9 @@ writes). `verify` was clean on 48 replicas of 2,709,419 documents, in 29 s. No n
 
 ## Five regions, with the 3 s checked
 
-**No run has yet passed with the 3 s checked.** None gave a wrong answer or lost a write.
+**No run has yet passed both `bench` and the audit with the 3 s checked.** None gave a wrong answer or lost a write.
 
-All three runs had two copies in each of five regions, 2 million listings, 30,000 writes/s, 1,000 searches/s, 10% of channel
+All runs had two copies in each of five regions, 2 million listings, 30,000 writes/s, 1,000 searches/s, 10% of channel
 messages reordered and 10% duplicated, and rebuilds. Each region, and the log group, got one seeded fault every 34 s, so up to six
 ran at once. A fault from a node's own script was skipped if its region was not green; power losses and partitions were not.
 
@@ -121,3 +121,21 @@ log node was still catching up.
 `bench` had no violation: 26.9 million saved writes, a **maximum lag of 1,679 ms** from the scheduled time, and at most 789 ms without a saved write. `verify` was clean
 on 100 replicas. The audit (429,009 writes, 472,026 reads) reported 268 violations, all in the 5 s in which the driver had cut the audit's own machine off from `ap`
 ([test-changes.md](test-changes.md)). So it is no pass.
+
+### Run 6, `a03c0e2`: the audit passes, and `bench` finds 3.26 s once
+Run 4's layout and schedule again, with the differences in [test-changes.md](test-changes.md). In 900 s there were 130 faults: 31 kills, 27 pauses, 20 empty and 11 old
+disks, 12 power losses, 12 partitions, 12 full disks and 5 clock steps. At least 16 hit the leader, and another 26 were skipped. The rebuild from home ended in `ap` before that
+region's disk was emptied, so run 4's overlap did not recur.
+
+The audit had **no violation** (428,514 writes, 472,946 reads, generation 73), and `verify` was clean on 100 replicas. `bench` saved 26.9 million writes. The distant regions
+stayed within 1.8 s. But **8,972 writes, 0.3 s of the load, took up to 3,260 ms to be searchable at home**, where the audit's sparser reads saw 2.2 s. They had been acknowledged within
+35 ms, so this breaks P1.
+
+One of home's two large index nodes was paused for 7 s during the rebuild. The other had under one idle core, and its host withheld one to two more. Applying took up to 0.9 s, and the probe
+2.6 s. **Some searches waited for the whole pause, 7.2 s**, through a gateway that had no fault. So they were not rescued by the other copy. The guess, untested: that copy was behind and skipping ticks, so
+only the paused node held the point, and the retry at a newer point did not end the wait.
+
+### What to do next
+1. Reproduce that: pause one copy while the other is short of CPU and building a generation. No read should wait for a paused node.
+2. Repeat run 6 at 200 Mbit/s throughout. It costs about 80 core-hours.
+3. A log node still needs 30 s or more to catch up after an old disk, and a leader's failure meanwhile stops writes.
