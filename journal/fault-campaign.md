@@ -139,3 +139,12 @@ only the paused node held the point, and the retry at a newer point did not end 
 1. Reproduce that: pause one copy while the other is short of CPU and building a generation. No read should wait for a paused node.
 2. Repeat run 6 at 200 Mbit/s throughout. It costs about 80 core-hours.
 3. A log node still needs 30 s or more to catch up after an old disk, and a leader's failure meanwhile stops writes.
+4. Diagnose the lag of the gateway run below.
+
+### The gateway run, `c11883f`: the audit fails
+This is the short run that [test-changes.md](test-changes.md) asks for: run 6's cluster, with `bench` writing through the three home gateways, and two pauses, two kills and a
+power loss of those nodes in 130 s. It began 40 s after a restart of every node. `bench`, with `--max-lag 30s`, had no violation; 235,590 writes got 429.
+
+The audit found no wrong answer and no lost write, but **901 lag violations**. The eight that it printed took 3.7 to 3.9 s to reach `ap`, and were written just after a home gateway
+had resumed from a pause of 6 s. The guess, untested: the writes that it had held arrived as one burst, on cold nodes, and flow control admitted more than the link or `ap` could take.
+We gave the machines back without fetching their logs, so this needs a new run.

@@ -223,7 +223,7 @@ excuse those writes. The reader read the driver and started no cluster. What is 
 - The faulty home nodes no longer spend CPU on 10,000 writes/s each, so home is easier than in runs 1 and 2.
 - In the farthest region, 30% of the replicas never get a fault, and a fault of a 4-core node takes half as many as before.
 
-An equally strict pair adds a short run with the old gateways, faults on only those, and `--max-lag 30s`. It is still to be done.
+An equally strict pair adds a short run with the old gateways, faults on only those, and `--max-lag 30s`. [fault-campaign.md](fault-campaign.md) has its result.
 
 The driver also skips a fault of the log group while a log node is reported as recovering, and that report now lasts until the
 node has caught up. That is fair, as the promises cover one failure at a time. But it skips exactly the faults that gave run 3's
