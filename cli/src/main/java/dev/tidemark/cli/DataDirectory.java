@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.core.FormatVersion;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
 import java.io.IOException;
@@ -11,7 +12,8 @@ import java.util.Optional;
 
 /** A node's data directory, locked against other processes for as long as it is open. */
 final class DataDirectory implements AutoCloseable {
-    private static final int FORMAT_VERSION = 1;
+    /** Covers the components of every CBOR record in the directory, including those appended to an older log file. */
+    private static final FormatVersion FORMAT_VERSION = new FormatVersion(1, 2);
 
     /** The node that owns a data directory. */
     record Owner(String clusterId, String nodeName) {
@@ -41,11 +43,13 @@ final class DataDirectory implements AutoCloseable {
             }
             StateFile<Owner> ownerFile = new StateFile<>(disk, "node.owner", FORMAT_VERSION, Owner.class);
             Optional<Owner> recordedOwner = ownerFile.readValue();
-            if (recordedOwner.isEmpty()) {
-                ownerFile.writeValue(owner);
-            } else if (!recordedOwner.get().equals(owner)) {
+            if (recordedOwner.isPresent() && !recordedOwner.get().equals(owner)) {
                 throw new IllegalStateException(
                         "data directory " + path + " belongs to " + recordedOwner.get() + ", not to " + owner);
+            }
+            // The current version makes an older build refuse the directory, whose new components it would ignore.
+            if (!ownerFile.hasCurrentVersion()) {
+                ownerFile.writeValue(owner);
             }
             return new DataDirectory(lockFile);
         } catch (IOException | RuntimeException e) {

@@ -3,6 +3,7 @@ package dev.tidemark.core;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.dataformat.cbor.CBORFactory;
@@ -23,13 +24,15 @@ public final class Json {
 
     /**
      * For records on the wire and on disk. Serializes record components only, never derived getters. An unpaired
-     * surrogate becomes U+FFFD instead of failing the message, because error reasons quote clients' text.
+     * surrogate becomes U+FFFD instead of failing the message, because error reasons quote clients' text. A component that
+     * an older file lacks is read as null, 0 or false.
      */
     public static final CBORMapper BINARY_MAPPER = CBORMapper.builder(CBORFactory.builder()
                     .enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
                     .streamReadConstraints(UNLIMITED_STRINGS)
                     .build())
             .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .addModule(new RecordInstantiatorModule())
             .build();
 

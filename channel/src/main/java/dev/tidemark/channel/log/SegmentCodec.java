@@ -1,6 +1,7 @@
 package dev.tidemark.channel.log;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.Tick;
 import java.nio.ByteBuffer;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentCodec {
     static final int PREFIX_BYTES = 2 * Integer.BYTES;
-    private static final int FORMAT_VERSION = 2;
     private static final int BATCH_HEADER_BYTES = 4 * Long.BYTES;
     private static final long NO_TICK = -1;
 
@@ -23,17 +23,13 @@ final class SegmentCodec {
     static byte[] encodeHeader(StartPoint start) {
         byte[] body = Json.BINARY_MAPPER.writeValueAsBytes(start);
         ByteBuffer output = ByteBuffer.allocate(PREFIX_BYTES + Integer.BYTES + body.length);
-        output.position(PREFIX_BYTES).putInt(FORMAT_VERSION).put(body);
+        output.position(PREFIX_BYTES).putInt(Catalog.FORMAT_VERSION.current()).put(body);
         writePrefix(output, 0);
         return output.array();
     }
 
     static StartPoint decodeHeader(ByteBuffer body, String path) {
-        int version = body.getInt();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "file " + path + " has format version " + version + ", expected " + FORMAT_VERSION);
-        }
+        Catalog.FORMAT_VERSION.checkReadable(body.getInt(), "file " + path);
         return Json.BINARY_MAPPER.readValue(readRemaining(body), StartPoint.class);
     }
 

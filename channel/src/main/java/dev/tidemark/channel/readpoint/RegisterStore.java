@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RegisterStore {
     private static final Logger LOG = LoggerFactory.getLogger(RegisterStore.class);
-    private static final int FORMAT_VERSION = 2;
     private static final String CATALOG_PREFIX = "catalog-";
     private static final int MAX_CATALOG_COUNT = 256;
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -46,7 +45,7 @@ final class RegisterStore {
         this.diskExecutor = diskExecutor;
         this.loop = loop;
         this.durabilityListener = durabilityListener;
-        registerFile = new StateFile<>(disk, "register", FORMAT_VERSION, RegisterState.class);
+        registerFile = new StateFile<>(disk, "register", Catalog.FORMAT_VERSION, RegisterState.class);
         durableState = readUnlessCorrupt(registerFile).orElse(RegisterState.EMPTY);
         pendingState = durableState;
         for (String name : listCatalogFiles()) {
@@ -162,7 +161,7 @@ final class RegisterStore {
     }
 
     private StateFile<Catalog> getCatalogFile(String name) {
-        return new StateFile<>(disk, name, FORMAT_VERSION, Catalog.class);
+        return new StateFile<>(disk, name, Catalog.FORMAT_VERSION, Catalog.class);
     }
 
     /** A corrupt file is the same as a lost one, which every start-up recovers from. */

@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.FormatVersion;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import java.util.List;
@@ -12,6 +13,9 @@ import java.util.Optional;
  * @param settings the cluster settings that an operator changed at run time
  */
 public record Catalog(long seqNo, History history, Topology topology, List<IndexMetadata> indexes, Settings settings) {
+    /** The version of the files that hold a catalog: the document store, the channel's segments and the register. */
+    public static final FormatVersion FORMAT_VERSION = new FormatVersion(2, 3);
+
     /** Returns the catalog before the first record. */
     public static Catalog createEmpty(Topology topology) {
         return new Catalog(0, History.EMPTY, topology, List.of(), Settings.DEFAULTS);

@@ -5,6 +5,25 @@ package dev.tidemark.core.catalog;
  *
  * @param replicaCount copies of each shard per region, beyond the first
  * @param settingsJson all index settings, normalized
+ * @param indexingVersion the rules by which sources become indexed values. A generation keeps those that it began
+ *     with, so that its replicas agree whichever build indexed them.
  */
 public record Layout(
-        int shardCount, int replicaCount, boolean allowRecreate, String settingsJson, String mappingsJson) {}
+        int shardCount,
+        int replicaCount,
+        boolean allowRecreate,
+        String settingsJson,
+        String mappingsJson,
+        int indexingVersion) {
+    /** The {@code indexingVersion} of new generations. docs/formats.md lists the differences between versions. */
+    public static final int CURRENT_INDEXING_VERSION = 2;
+
+    public Layout {
+        // A catalog of format version 2 lacks the component.
+        indexingVersion = Math.max(indexingVersion, 1);
+    }
+
+    public Layout(int shardCount, int replicaCount, boolean allowRecreate, String settingsJson, String mappingsJson) {
+        this(shardCount, replicaCount, allowRecreate, settingsJson, mappingsJson, CURRENT_INDEXING_VERSION);
+    }
+}

@@ -81,7 +81,12 @@ public final class Layouts {
         ObjectNode settings =
                 parseObject(layout.settingsJson()).put("number_of_replicas", Integer.toString(replicaCount));
         return new Layout(
-                layout.shardCount(), replicaCount, layout.allowRecreate(), settings.toString(), layout.mappingsJson());
+                layout.shardCount(),
+                replicaCount,
+                layout.allowRecreate(),
+                settings.toString(),
+                layout.mappingsJson(),
+                layout.indexingVersion());
     }
 
     private static int readReplicaCount(JsonObjectReader reader, Settings clusterSettings) {

@@ -1,6 +1,7 @@
 package dev.tidemark.core.runtime;
 
 import dev.tidemark.core.Checksums;
+import dev.tidemark.core.FormatVersion;
 import dev.tidemark.core.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,7 +9,12 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 
 /** A small file that holds one record: a format version, the record as CBOR, and a CRC-32C of both. */
-public record StateFile<T>(Disk disk, String name, int formatVersion, Class<T> type) {
+public record StateFile<T>(Disk disk, String name, FormatVersion formatVersion, Class<T> type) {
+    /** For a format of which this build reads one version. */
+    public StateFile(Disk disk, String name, int formatVersion, Class<T> type) {
+        this(disk, name, new FormatVersion(formatVersion, formatVersion), type);
+    }
+
     /** The file's checksum does not match its contents. */
     public static final class CorruptFileException extends UncheckedIOException {
         public CorruptFileException(String path, String detail) {
@@ -24,19 +30,23 @@ public record StateFile<T>(Disk disk, String name, int formatVersion, Class<T> t
             if (checksumOffset < Integer.BYTES || buffer.getInt(checksumOffset) != computeChecksum(bytes)) {
                 throw new CorruptFileException(disk.describeFile(name), "checksum mismatch");
             }
-            if (buffer.getInt(0) != formatVersion) {
-                throw new IllegalStateException("file " + disk.describeFile(name) + " has format version "
-                        + buffer.getInt(0) + ", expected " + formatVersion);
-            }
+            formatVersion.checkReadable(buffer.getInt(0), "file " + disk.describeFile(name));
             return Json.BINARY_MAPPER.readValue(bytes, Integer.BYTES, checksumOffset - Integer.BYTES, type);
         });
+    }
+
+    /** Returns whether the file exists, and has the version that this build writes. */
+    public boolean hasCurrentVersion() {
+        return disk.readFile(name)
+                .filter(bytes -> ByteBuffer.wrap(bytes).getInt(0) == formatVersion.current())
+                .isPresent();
     }
 
     /** Replaces the record atomically and durably. */
     public void writeValue(T value) {
         byte[] body = Json.BINARY_MAPPER.writeValueAsBytes(value);
         ByteBuffer buffer = ByteBuffer.allocate(body.length + 2 * Integer.BYTES);
-        buffer.putInt(formatVersion).put(body).putInt(computeChecksum(buffer.array()));
+        buffer.putInt(formatVersion.current()).put(body).putInt(computeChecksum(buffer.array()));
         disk.replaceFile(name, buffer.array());
     }
 

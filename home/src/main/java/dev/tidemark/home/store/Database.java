@@ -36,7 +36,6 @@ import org.rocksdb.WriteBatch;
  * after some Raft entry. Thread-safe for one writer.
  */
 final class Database implements AutoCloseable {
-    private static final int FORMAT_VERSION = 2;
     private static final int WARMED_BYTES_PER_STEP = 768 << 10;
     private static final byte[] PROGRESS_KEY = "progress".getBytes(UTF_8);
     private static final byte[] CATALOG_KEY = "catalog".getBytes(UTF_8);
@@ -102,10 +101,7 @@ final class Database implements AutoCloseable {
 
     private Progress decodeProgress(byte[] bytes) {
         Progress progress = Json.BINARY_MAPPER.readValue(bytes, Progress.class);
-        if (progress.formatVersion() != FORMAT_VERSION) {
-            throw new IllegalStateException("document store " + directory + " has format version "
-                    + progress.formatVersion() + ", expected " + FORMAT_VERSION);
-        }
+        Catalog.FORMAT_VERSION.checkReadable(progress.formatVersion(), "document store " + directory);
         return progress;
     }
 
@@ -207,7 +203,8 @@ final class Database implements AutoCloseable {
                 }
                 catalog = next;
             }
-            Progress progress = new Progress(FORMAT_VERSION, state.position(), state.seqNo(), state.tick());
+            Progress progress =
+                    new Progress(Catalog.FORMAT_VERSION.current(), state.position(), state.seqNo(), state.tick());
             batch.put(PROGRESS_KEY, Json.BINARY_MAPPER.writeValueAsBytes(progress));
             db.write(options.write, batch);
         }
