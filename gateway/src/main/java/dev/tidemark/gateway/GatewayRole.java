@@ -3,6 +3,7 @@ package dev.tidemark.gateway;
 import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
+import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Setting;
 import dev.tidemark.gateway.admin.BackupRoutes;
 import dev.tidemark.gateway.admin.ClusterRoutes;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import org.apache.lucene.search.IndexSearcher;
 
 /** The HTTP API of one node. It keeps no state on disk. */
 public final class GatewayRole implements AutoCloseable {
@@ -45,6 +47,7 @@ public final class GatewayRole implements AutoCloseable {
     private final HttpServer server;
 
     GatewayRole(RoleContext context, HomeClient home, RegionReader reader) {
+        IndexSearcher.setMaxClauseCount(context.settings().get(CoreSettings.MAX_CLAUSE_COUNT));
         RegionWaiter waiter = new RegionWaiter(reader, context.loop());
         ReadProtocol protocol = new ReadProtocol(context.settings());
         HomeCalls homeCalls = new HomeCalls(home, context.settings().get(GatewaySettings.WRITE_TIMEOUT));

@@ -62,6 +62,7 @@ final class SearchOperation {
         Generation generation = session.getActiveGeneration(index);
         definition = SearchDefinition.parseSearch(search.body(), Schema.of(generation.layout()), limits);
         shards = index.listShards(generation);
+        definition.checkQueries(search.json().length, Schema.of(generation.layout()), limits, task.getNowMillis());
         long limit = definition.hitCountLimit();
         if (search.totalAsInteger()
                 && limit != SearchDefinition.EXACT_HIT_COUNT

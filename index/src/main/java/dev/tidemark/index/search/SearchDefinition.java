@@ -6,13 +6,14 @@ import dev.tidemark.core.config.Units;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.search.aggregation.Aggregation;
 import dev.tidemark.index.search.aggregation.AggregationParser;
+import dev.tidemark.index.search.query.QueryParser;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The body of a search. Gateways and index nodes both parse it; only index nodes compile the queries and the sort.
+ * The body of a search. Gateways and index nodes both parse it; only index nodes compile the sort.
  *
  * @param hitCountLimit hits are counted exactly up to this number; {@link #NO_HIT_COUNT} if they are not counted
  */
@@ -31,6 +32,7 @@ public record SearchDefinition(
     public static final long NO_HIT_COUNT = -1;
     public static final long EXACT_HIT_COUNT = Long.MAX_VALUE;
     private static final int DEFAULT_HIT_COUNT_LIMIT = 10_000;
+    private static final int MAX_UNCHECKED_BODY_BYTES = 8 << 10;
 
     /** The optional properties of each hit. */
     public record HitFields(SourceFilter source, boolean version, boolean seqNo) {}
@@ -67,6 +69,18 @@ public record SearchDefinition(
             throw new ApiException(400, "search_exception", "[from] must be 0 when [search_after] is used");
         }
         return search;
+    }
+
+    /**
+     * Lets a gateway refuse queries that exceed a limit before any index node receives them. A small body costs the index
+     * nodes little to refuse, so it is not compiled twice.
+     */
+    public void checkQueries(int bodyLength, Schema schema, SearchLimits limits, long nowMillis) {
+        if (bodyLength > MAX_UNCHECKED_BODY_BYTES) {
+            QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), nowMillis);
+            parser.parseQuery(query);
+            parser.parseQuery(postFilter);
+        }
     }
 
     private static long parseHitCountLimit(JsonObjectReader reader) {

@@ -26,13 +26,18 @@ public final class Distances {
         };
     }
 
-    static double parseMeters(String distance, String defaultUnit) {
+    /** Returns meters, or NaN if {@code distance} is malformed. */
+    static double parseLength(String distance, String defaultUnit) {
         Matcher matcher = DISTANCE.matcher(distance);
-        double meters = matcher.matches()
+        return matcher.matches()
                 ? Double.parseDouble(matcher.group(1))
                         * getMetersPerUnit(matcher.group(2).isEmpty() ? defaultUnit : matcher.group(2))
-                : 0;
-        if (meters <= 0) {
+                : Double.NaN;
+    }
+
+    static double parseMeters(String distance, String defaultUnit) {
+        double meters = parseLength(distance, defaultUnit);
+        if (!(meters > 0)) {
             throw ApiException.illegalArgument(
                     "[distance] must be a positive number with a unit, got [" + distance + "]");
         }

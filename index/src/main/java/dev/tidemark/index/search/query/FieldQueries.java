@@ -39,11 +39,11 @@ import org.jspecify.annotations.Nullable;
 final class FieldQueries {
     static final Query NO_MATCH = new MatchNoDocsQuery("no value can match");
 
-    /** Lucene compiles prefixes and term ranges to automata, which take up to 1 KiB of heap per byte. */
-    private static final int MAX_AUTOMATON_TERM_BYTES = 32 << 10;
+    /** More dates than this are compared with the doc values, instead of becoming one clause each. */
+    private static final int MAX_DATE_CLAUSE_COUNT = 16;
 
+    final QueryBudget budget = new QueryBudget();
     private final long nowMillis;
-    private long automatonTermBytes;
 
     /** One end of a range; {@code value} is null if it is open. */
     record Bound(@Nullable String value, boolean inclusive) {}
@@ -63,18 +63,14 @@ final class FieldQueries {
             case NumericMapping numeric
             when numeric.getType() == NumericType.BOOLEAN && field.isIndexed() ->
                 new TermQuery(numeric.createBooleanTerm(numeric.parseValue(value)));
-            case NumericMapping numeric -> {
-                Bound bound = new Bound(value, true);
-                yield createNumericQuery(
-                        numeric, bound, bound, new DateMath(numeric.getDateFormat(), ZoneOffset.UTC, nowMillis));
-            }
+            case NumericMapping numeric -> createNumericQuery(numeric, encodeValue(numeric, value));
             case GeoPointMapping _ -> throw createTypeError(field, "term");
         };
     }
 
     Query createTermsQuery(FieldMapping field, List<String> values) {
         checkSearchable(field);
-        if (field instanceof TextMapping || field instanceof KeywordMapping) {
+        if (hasStringTerms(field)) {
             List<BytesRef> terms =
                     values.stream().map(value -> convertToTerm(field, value)).toList();
             return new TermInSetQuery(selectRewriteMethod(field), field.getName(), terms);
@@ -82,7 +78,7 @@ final class FieldQueries {
         if (field instanceof NumericMapping numeric
                 && numeric.getType() != NumericType.DATE
                 && numeric.getType() != NumericType.BOOLEAN) {
-            NumericType type = numeric.getType();
+            NumericType type = getQueryType(numeric);
             long[] numbers = values.stream()
                     .filter(value -> type.parseNumber(value, RoundingMode.FLOOR)
                             == type.parseNumber(value, RoundingMode.CEILING))
@@ -99,6 +95,14 @@ final class FieldQueries {
             // As in OpenSearch, one boolean value is scored as a term.
             return createTermQuery(field, values.getFirst());
         }
+        if (field instanceof NumericMapping numeric && field.hasDocValues() && values.size() > MAX_DATE_CLAUSE_COUNT) {
+            RangeSetQuery ranges = new RangeSetQuery(
+                    values.stream().map(value -> encodeValue(numeric, value)).toList());
+            return new ConstantScoreQuery(new BooleanQuery.Builder()
+                    .add(createNumericQuery(numeric, ranges.getEnclosingRange()), Occur.FILTER)
+                    .add(ranges, Occur.FILTER)
+                    .build());
+        }
         BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
         values.forEach(value -> disjunction.add(createTermQuery(field, value), Occur.SHOULD));
         return new ConstantScoreQuery(disjunction.build());
@@ -106,11 +110,26 @@ final class FieldQueries {
 
     Query createPrefixQuery(FieldMapping field, String prefix) {
         checkSearchable(field);
-        if (!(field instanceof TextMapping || field instanceof KeywordMapping)) {
+        if (!hasStringTerms(field)) {
             throw createTypeError(field, "prefix");
         }
         return new PrefixQuery(
                 new Term(field.getName(), convertToAutomatonTerm(field, prefix)), selectRewriteMethod(field));
+    }
+
+    Query createFuzzyQuery(FieldMapping field, String value, Fuzziness fuzziness) {
+        if (!hasStringTerms(field)) {
+            throw createTypeError(field, "fuzzy");
+        }
+        if (!field.isIndexed()) {
+            throw new IllegalArgumentException(
+                    "field [" + field.getName() + "] is not indexed, which a fuzzy query needs");
+        }
+        return fuzziness.createQuery(new Term(field.getName(), convertToTerm(field, value)), budget);
+    }
+
+    static boolean hasStringTerms(FieldMapping field) {
+        return field instanceof TextMapping || field instanceof KeywordMapping;
     }
 
     /** Reads the parameters of a {@code range} query; {@code field} is null if it is unmapped. */
@@ -135,12 +154,14 @@ final class FieldQueries {
             case NumericMapping numeric ->
                 createNumericQuery(
                         numeric,
-                        lower,
-                        upper,
-                        new DateMath(
-                                format == null ? numeric.getDateFormat() : DateFormat.parseFormat(format),
-                                zone,
-                                nowMillis));
+                        encodeRange(
+                                numeric,
+                                lower,
+                                upper,
+                                new DateMath(
+                                        format == null ? numeric.getDateFormat() : DateFormat.parseFormat(format),
+                                        zone,
+                                        nowMillis)));
             case GeoPointMapping _ -> throw createTypeError(field, "range");
             default ->
                 new TermRangeQuery(
@@ -182,7 +203,13 @@ final class FieldQueries {
         return bound;
     }
 
-    private static Query createNumericQuery(NumericMapping field, Bound lower, Bound upper, DateMath dateMath) {
+    /** A date without a time stands for a range of milliseconds. */
+    private Conjunction.Range encodeValue(NumericMapping field, String value) {
+        Bound bound = new Bound(value, true);
+        return encodeRange(field, bound, bound, new DateMath(field.getDateFormat(), ZoneOffset.UTC, nowMillis));
+    }
+
+    private static Conjunction.Range encodeRange(NumericMapping field, Bound lower, Bound upper, DateMath dateMath) {
         // The encoding is dense and preserves order, so an exclusive bound is the adjacent encoded value.
         long minimum = lower.value() == null
                 ? Long.MIN_VALUE
@@ -192,10 +219,15 @@ final class FieldQueries {
         boolean excludeMinimum = lower.value() != null && !lower.inclusive();
         boolean excludeMaximum = upper.value() != null && !upper.inclusive();
         if ((excludeMinimum && minimum == Long.MAX_VALUE) || (excludeMaximum && maximum == Long.MIN_VALUE)) {
-            return NO_MATCH;
+            return new Conjunction.Range(field.getName(), 1, 0);
         }
-        minimum += excludeMinimum ? 1 : 0;
-        maximum -= excludeMaximum ? 1 : 0;
+        return new Conjunction.Range(
+                field.getName(), minimum + (excludeMinimum ? 1 : 0), maximum - (excludeMaximum ? 1 : 0));
+    }
+
+    private static Query createNumericQuery(NumericMapping field, Conjunction.Range range) {
+        long minimum = range.lowest();
+        long maximum = range.highest();
         if (minimum > maximum) {
             return NO_MATCH;
         }
@@ -209,9 +241,7 @@ final class FieldQueries {
             }
             return minimum > 1 || maximum < 0 ? NO_MATCH : new TermQuery(field.createBooleanTerm(maximum));
         }
-        return field.hasDocValues()
-                ? new NumericRangeQuery(new Conjunction.Range(name, minimum, maximum))
-                : LongPoint.newRangeQuery(name, minimum, maximum);
+        return field.hasDocValues() ? new NumericRangeQuery(range) : LongPoint.newRangeQuery(name, minimum, maximum);
     }
 
     /** Returns the highest encoded value at or below {@code value} for {@code lte} and {@code gt}, else the lowest at or above. */
@@ -219,11 +249,17 @@ final class FieldQueries {
         return switch (field.getType()) {
             case DATE -> dateMath.evaluateMillis(value, highest);
             case BOOLEAN -> field.parseValue(value);
-            default -> field.getType().parseNumber(value, highest ? RoundingMode.FLOOR : RoundingMode.CEILING);
+            default -> getQueryType(field).parseNumber(value, highest ? RoundingMode.FLOOR : RoundingMode.CEILING);
         };
     }
 
-    private static Query selectAccessPath(FieldMapping field, Query indexQuery, Query docValuesQuery) {
+    /** A query may compare a byte or a short with any integer. */
+    private static NumericType getQueryType(NumericMapping field) {
+        NumericType type = field.getType();
+        return type == NumericType.BYTE || type == NumericType.SHORT ? NumericType.INTEGER : type;
+    }
+
+    static Query selectAccessPath(FieldMapping field, Query indexQuery, Query docValuesQuery) {
         if (field.isIndexed() && field.hasDocValues()) {
             return new IndexOrDocValuesQuery(indexQuery, docValuesQuery);
         }
@@ -236,12 +272,7 @@ final class FieldQueries {
 
     private BytesRef convertToAutomatonTerm(FieldMapping field, String value) {
         BytesRef term = convertToTerm(field, value);
-        automatonTermBytes += term.length;
-        if (automatonTermBytes > MAX_AUTOMATON_TERM_BYTES) {
-            throw new IllegalArgumentException(
-                    "the [prefix] values and [range] bounds on text and keyword fields have more than "
-                            + MAX_AUTOMATON_TERM_BYTES + " bytes in total");
-        }
+        budget.addAutomatonTerm(term);
         return term;
     }
 
@@ -255,7 +286,7 @@ final class FieldQueries {
         }
     }
 
-    private static IllegalArgumentException createTypeError(FieldMapping field, String queryType) {
+    static IllegalArgumentException createTypeError(FieldMapping field, String queryType) {
         return new IllegalArgumentException("field [" + field.getName() + "] of type [" + field.getTypeName()
                 + "] does not support [" + queryType + "] queries");
     }

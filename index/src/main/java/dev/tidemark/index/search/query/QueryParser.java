@@ -12,17 +12,22 @@ import dev.tidemark.index.search.SourceFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Compiles the query DSL. Invalid input causes an {@link ApiException} of status 400, or Lucene's TooManyClauses. */
+/** Compiles the query DSL. Invalid input causes an {@link ApiException} of status 400. */
 public final class QueryParser {
     private static final String ERROR_TYPE = "parsing_exception";
     private static final int MAX_TERM_COUNT = 65_536;
@@ -34,11 +39,13 @@ public final class QueryParser {
 
     private final Schema schema;
     private final int maxDepth;
+    private final long nowMillis;
     private final FieldQueries fieldQueries;
 
     public QueryParser(Schema schema, int maxDepth, long nowMillis) {
         this.schema = schema;
         this.maxDepth = maxDepth;
+        this.nowMillis = nowMillis;
         this.fieldQueries = new FieldQueries(nowMillis);
     }
 
@@ -46,12 +53,16 @@ public final class QueryParser {
     public Query parseQuery(@Nullable JsonNode query) {
         try {
             return query == null ? MatchAllDocsQuery.INSTANCE : parseClause(query, 1);
-        } catch (IllegalArgumentException e) {
+        } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {
             throw new ApiException(400, "query_shard_exception", "failed to create query: " + e.getMessage());
+        } catch (IndexSearcher.TooManyClauses e) {
+            throw QueryBudget.createClauseError(
+                    "the query has more clauses than [limits.max_clause_count] of " + e.getMaxClauseCount());
         }
     }
 
     private Query parseClause(JsonNode clause, int depth) {
+        fieldQueries.budget.addClause();
         if (depth > maxDepth) {
             throw ApiException.illegalArgument(
                     "the query is nested deeper than [limits.max_nesting_depth] of " + maxDepth);
@@ -76,20 +87,21 @@ public final class QueryParser {
             case "terms" -> finishQuery(parseTerms(body), body);
             case "geo_distance" -> finishQuery(parseGeoDistance(body), body);
             case "multi_match" -> finishQuery(new TextQueries(schema, fieldQueries, body).parseMultiMatch(), body);
-            case "match" ->
-                parseFieldQuery(
-                        type,
-                        body,
-                        "query",
-                        (name, parameters) -> new TextQueries(schema, fieldQueries, parameters)
-                                .parseMatch(schema.resolveField(name)));
-            case "match_phrase" ->
-                parseFieldQuery(
-                        type,
-                        body,
-                        "query",
-                        (name, parameters) -> new TextQueries(schema, fieldQueries, parameters)
-                                .parseMatchPhrase(schema.resolveField(name)));
+            case "function_score" -> finishQuery(createFunctionParser(depth).parseFunctionScore(body), body);
+            case "boosting" -> finishQuery(createFunctionParser(depth).parseBoosting(body), body);
+            case "geo_bounding_box" -> {
+                body.getChoice("type", "memory", "indexed");
+                yield finishQuery(
+                        parseGeoQuery(body, BoundingBox::parseBox, (field, box) -> box.createQuery(field)), body);
+            }
+            case "simple_query_string" ->
+                finishQuery(SimpleQueryString.parseQuery(schema, fieldQueries, body, maxDepth), body);
+            case "dis_max" -> finishQuery(parseDisjunctionMax(body, depth), body);
+            case "match" -> parseMatch(type, body, MatchOptions.Mode.WORDS);
+            case "match_bool_prefix" -> parseMatch(type, body, MatchOptions.Mode.WORDS_PREFIX);
+            case "match_phrase" -> parseMatch(type, body, MatchOptions.Mode.PHRASE);
+            case "match_phrase_prefix" -> parseMatch(type, body, MatchOptions.Mode.PHRASE_PREFIX);
+            case "fuzzy" -> parseFieldQuery(type, body, "value", this::parseFuzzy);
             case "range" ->
                 parseFieldQuery(
                         type,
@@ -112,6 +124,56 @@ public final class QueryParser {
                         (name, parameters) ->
                                 createValueQuery(name, parameters.getString("value"), fieldQueries::createPrefixQuery));
             default -> throw new ApiException(400, ERROR_TYPE, "unsupported query [" + type + "]");
+        };
+    }
+
+    private FunctionScoreParser createFunctionParser(int depth) {
+        return new FunctionScoreParser(
+                schema, nowMillis, fieldQueries.budget, clause -> parseClause(clause, depth + 1));
+    }
+
+    private Query parseMatch(String type, JsonObjectReader body, MatchOptions.Mode mode) {
+        return parseFieldQuery(
+                type,
+                body,
+                "query",
+                (name, parameters) -> new TextQueries(schema, fieldQueries, parameters).parseMatch(name, mode));
+    }
+
+    private Query parseFuzzy(String name, JsonObjectReader parameters) {
+        Fuzziness fuzziness = Fuzziness.parseFuzziness(
+                parameters.getString("fuzziness", "auto"),
+                parameters.getInt("prefix_length", 0, 0, Integer.MAX_VALUE),
+                TextQueries.readExpansionLimit(parameters, "max_expansions"),
+                parameters.getBoolean("transpositions", true));
+        return createValueQuery(
+                name,
+                parameters.getString("value"),
+                (field, value) -> fieldQueries.createFuzzyQuery(field, value, fuzziness));
+    }
+
+    private Query parseDisjunctionMax(JsonObjectReader body, int depth) {
+        body.getNode("queries");
+        return combineDisjuncts(
+                body.listNodes("queries").stream()
+                        .map(clause -> parseClause(clause, depth + 1))
+                        .toList(),
+                readTieBreaker(body, 0));
+    }
+
+    static float readTieBreaker(JsonObjectReader parameters, float defaultValue) {
+        float tieBreaker = (float) parameters.getDouble("tie_breaker", defaultValue);
+        if (tieBreaker < 0 || tieBreaker > 1) {
+            throw new IllegalArgumentException("[tie_breaker] must be between 0 and 1, got [" + tieBreaker + "]");
+        }
+        return tieBreaker;
+    }
+
+    static Query combineDisjuncts(List<Query> disjuncts, float tieBreaker) {
+        return switch (disjuncts.size()) {
+            case 0 -> FieldQueries.NO_MATCH;
+            case 1 -> disjuncts.getFirst();
+            default -> new DisjunctionMaxQuery(disjuncts, tieBreaker);
         };
     }
 
@@ -162,8 +224,7 @@ public final class QueryParser {
         if (query.clauses().isEmpty()) {
             return MatchAllDocsQuery.INSTANCE;
         }
-        if (adjustPureNegative
-                && query.getClauses(Occur.MUST_NOT).size() == query.clauses().size()) {
+        if (adjustPureNegative && query.clauses().stream().allMatch(BooleanClause::isProhibited)) {
             return builder.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER).build();
         }
         return MinimumShouldMatch.applyMinimum(query, minimumShouldMatch);
@@ -181,12 +242,13 @@ public final class QueryParser {
                 : createValueQuery(name, values, fieldQueries::createTermsQuery);
     }
 
-    private static List<String> listTerms(JsonObjectReader body, String key) {
+    private List<String> listTerms(JsonObjectReader body, String key) {
         List<String> values = body.listStrings(key);
         if (values.size() > MAX_TERM_COUNT) {
             throw ApiException.illegalArgument(
                     "[" + key + "] has " + values.size() + " values; the maximum is " + MAX_TERM_COUNT);
         }
+        fieldQueries.budget.addValues(values.size());
         return values;
     }
 
@@ -215,13 +277,19 @@ public final class QueryParser {
     }
 
     private Query parseGeoDistance(JsonObjectReader body) {
-        body.findNode("boost");
         body.getChoice("distance_type", "arc");
+        double meters = Distances.parseMeters(body.getString("distance"), body.getString("unit", "m"));
+        return parseGeoQuery(
+                body, GeoPoint::parsePoint, (field, center) -> FieldQueries.createDistanceQuery(field, center, meters));
+    }
+
+    private <T> Query parseGeoQuery(
+            JsonObjectReader body, Function<JsonNode, T> shapeParser, BiFunction<FieldMapping, T, Query> factory) {
+        body.findNode("boost");
         body.getChoice("validation_method", "strict");
         boolean ignoreUnmapped = body.getBoolean("ignore_unmapped", false);
-        double meters = Distances.parseMeters(body.getString("distance"), body.getString("unit", "m"));
         String name = body.getOnlyUnreadKey("field");
-        GeoPoint center = GeoPoint.parsePoint(body.getNode(name));
+        T shape = shapeParser.apply(body.getNode(name));
         if (ignoreUnmapped && schema.findMapping(name) == null) {
             return FieldQueries.NO_MATCH;
         }
@@ -229,6 +297,6 @@ public final class QueryParser {
         if (field == null) {
             throw new IllegalArgumentException("failed to find geo_point field [" + name + "]");
         }
-        return FieldQueries.createDistanceQuery(field, center, meters);
+        return factory.apply(field, shape);
     }
 }

@@ -1,0 +1,38 @@
+package dev.tidemark.index.search.query;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+
+/**
+ * The terms of one position of a {@code cross_fields} query. All are scored with the highest of their document
+ * frequencies, so that a word does not rank first in the field where it is unusual. Each step down in a term's own
+ * frequency adds one, which favors the field where the word is most common.
+ */
+record CrossFieldTerms(List<Term> terms, List<Float> boosts, float tieBreaker)
+        implements ShardDependentQuery.Expansion {
+    @Override
+    public Query expandQuery(IndexSearcher searcher) throws IOException {
+        List<TermWeights> presentTerms = new ArrayList<>();
+        TreeSet<Long> frequencies = new TreeSet<>();
+        long smallestTokenCount = Long.MAX_VALUE;
+        for (int i = 0; i < terms.size(); i++) {
+            TermWeights term = TermWeights.readWeights(searcher, terms.get(i), boosts.get(i));
+            if (term != null) {
+                presentTerms.add(term);
+                frequencies.add(term.documentFrequency());
+                smallestTokenCount = Math.min(smallestTokenCount, term.field().sumTotalTermFreq());
+            }
+        }
+        List<Query> disjuncts = new ArrayList<>();
+        for (TermWeights term : presentTerms) {
+            int rank = frequencies.tailSet(term.documentFrequency(), false).size();
+            disjuncts.add(term.createQuery(Math.min(frequencies.last() + rank, smallestTokenCount)));
+        }
+        return QueryParser.combineDisjuncts(disjuncts, tieBreaker);
+    }
+}

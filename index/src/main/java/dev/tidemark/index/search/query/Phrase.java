@@ -1,0 +1,129 @@
+package dev.tidemark.index.search.query;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.queries.spans.SpanNearQuery;
+import org.apache.lucene.queries.spans.SpanOrQuery;
+import org.apache.lucene.queries.spans.SpanQuery;
+import org.apache.lucene.queries.spans.SpanTermQuery;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
+
+/** Terms at relative positions, independent of a field. Each position has one or more alternative terms. */
+record Phrase(List<List<BytesRef>> terms, List<Integer> positions) {
+    /** Converts a term, synonym or phrase query of Lucene's query builder. */
+    static Phrase fromQuery(Query query) {
+        return switch (query) {
+            case TermQuery term -> fromTerms(Stream.of(List.of(term.getTerm())), 0);
+            case SynonymQuery synonyms -> fromTerms(Stream.of(synonyms.getTerms()), 0);
+            case PhraseQuery phrase -> fromTerms(Stream.of(phrase.getTerms()).map(List::of), phrase.getPositions());
+            case MultiPhraseQuery phrase ->
+                fromTerms(Stream.of(phrase.getTermArrays()).map(Arrays::asList), phrase.getPositions());
+            default -> throw new IllegalStateException("query [" + query + "] is not a phrase");
+        };
+    }
+
+    private static Phrase fromTerms(Stream<List<Term>> terms, int... positions) {
+        return new Phrase(
+                terms.map(alternatives -> alternatives.stream().map(Term::bytes).toList())
+                        .toList(),
+                IntStream.of(positions).boxed().toList());
+    }
+
+    int countTerms() {
+        return terms.stream().mapToInt(List::size).sum();
+    }
+
+    /**
+     * Creates a query for any of {@code phrases}, which are the paths through a graph of synonyms. Without slop, they
+     * share one weight, so that a rare or long synonym does not rank above the user's own words.
+     */
+    static Query createDisjunction(List<Phrase> phrases, String fieldName, int slop) {
+        if (phrases.size() == 1) {
+            return phrases.getFirst().createQuery(fieldName, slop);
+        }
+        if (slop == 0 && !phrases.isEmpty()) {
+            return new SpanOrQuery(phrases.stream()
+                    .map(phrase -> phrase.createSpanQuery(fieldName))
+                    .toArray(SpanQuery[]::new));
+        }
+        BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
+        phrases.forEach(phrase -> disjunction.add(phrase.createQuery(fieldName, slop), Occur.SHOULD));
+        return disjunction.build();
+    }
+
+    private Query createQuery(String fieldName, int slop) {
+        if (countTerms() == terms.size()) {
+            PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(slop);
+            for (int i = 0; i < terms.size(); i++) {
+                builder.add(new Term(fieldName, terms.get(i).getFirst()), positions.get(i));
+            }
+            return builder.build();
+        }
+        MultiPhraseQuery.Builder builder = new MultiPhraseQuery.Builder().setSlop(slop);
+        for (int i = 0; i < terms.size(); i++) {
+            builder.add(
+                    terms.get(i).stream().map(term -> new Term(fieldName, term)).toArray(Term[]::new),
+                    positions.get(i));
+        }
+        return builder.build();
+    }
+
+    private SpanQuery createSpanQuery(String fieldName) {
+        SpanNearQuery.Builder builder = SpanNearQuery.newOrderedNearQuery(fieldName);
+        for (int i = 0; i < terms.size(); i++) {
+            SpanQuery[] alternatives = terms.get(i).stream()
+                    .map(term -> new SpanTermQuery(new Term(fieldName, term)))
+                    .toArray(SpanQuery[]::new);
+            SpanQuery clause = alternatives.length == 1 ? alternatives[0] : new SpanOrQuery(alternatives);
+            if (terms.size() == 1) {
+                return clause;
+            }
+            int gap = i == 0 ? 0 : positions.get(i) - positions.get(i - 1) - 1;
+            if (gap > 0) {
+                builder.addGap(gap);
+            }
+            builder.addClause(clause);
+        }
+        return builder.build();
+    }
+
+    /** Phrases whose last terms are prefixes. */
+    record Prefixes(List<Phrase> phrases, String fieldName, int slop, int maxExpansions)
+            implements ShardDependentQuery.Expansion {
+        @Override
+        public Query expandQuery(IndexSearcher searcher) throws IOException {
+            List<Phrase> completedPhrases = new ArrayList<>();
+            for (Phrase phrase : phrases) {
+                Set<BytesRef> completions = new TreeSet<>();
+                for (BytesRef prefix : phrase.terms().getLast()) {
+                    TermExpansions.listCompletions(
+                                    searcher.getIndexReader(),
+                                    new Term(fieldName, prefix),
+                                    maxExpansions - completions.size())
+                            .forEach(term -> completions.add(term.bytes()));
+                }
+                if (!completions.isEmpty()) {
+                    List<List<BytesRef>> terms = new ArrayList<>(phrase.terms());
+                    terms.set(terms.size() - 1, List.copyOf(completions));
+                    completedPhrases.add(new Phrase(terms, phrase.positions()));
+                }
+            }
+            return createDisjunction(completedPhrases, fieldName, slop);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tidemark.index.search.query;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.QueryBuilder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Analyzes a query text within a budget. The result is Lucene's tree of terms, synonyms and phrases, which {@link
+ * FieldGroup} translates to the queries of particular fields.
+ */
+final class TextAnalysis extends QueryBuilder {
+    private final QueryBudget budget;
+    private boolean endsInToken;
+
+    TextAnalysis(Analyzer textAnalyzer, QueryBudget budget) {
+        super(textAnalyzer);
+        this.budget = budget;
+    }
+
+    /** Returns whether nothing follows the last token of the analyzed text, so that the token may be incomplete. */
+    boolean endsInToken() {
+        return endsInToken;
+    }
+
+    @Override
+    protected @Nullable Query createFieldQuery(
+            Analyzer textAnalyzer, Occur operator, String fieldName, String text, boolean quoted, int slop) {
+        try (TokenStream tokens = new CountingFilter(textAnalyzer.tokenStream(fieldName, text))) {
+            return createFieldQuery(tokens, operator, fieldName, quoted, slop);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Checks the token count before the query builder caches the tokens. */
+    private final class CountingFilter extends TokenFilter {
+        private final OffsetAttribute offsets = addAttribute(OffsetAttribute.class);
+        private int tokenCount;
+        private int lastEndOffset;
+
+        CountingFilter(TokenStream tokens) {
+            super(tokens);
+        }
+
+        @Override
+        public boolean incrementToken() throws IOException {
+            if (!input.incrementToken()) {
+                return false;
+            }
+            budget.checkTokenCount(++tokenCount);
+            lastEndOffset = offsets.endOffset();
+            return true;
+        }
+
+        @Override
+        public void end() throws IOException {
+            super.end();
+            endsInToken = lastEndOffset == offsets.endOffset();
+        }
+    }
+}
