@@ -10,17 +10,44 @@ import org.apache.lucene.analysis.Tokenizer;
 
 /** A custom analyzer or normalizer: character filters, a tokenizer and token filters. */
 final class AnalysisChain extends Analyzer {
-    private final List<UnaryOperator<Reader>> characterFilters;
+    /** A character filter or a token filter, with the most characters or tokens that it emits for one. */
+    record Filter<T>(UnaryOperator<T> operator, double maxExpansion) {
+        Filter(UnaryOperator<T> operator) {
+            this(operator, 1);
+        }
+    }
+
+    private final List<Filter<Reader>> characterFilters;
     private final Supplier<Tokenizer> tokenizerFactory;
-    private final List<UnaryOperator<TokenStream>> tokenFilters;
+    private final List<Filter<TokenStream>> tokenFilters;
 
     AnalysisChain(
-            List<UnaryOperator<Reader>> characterFilters,
+            List<Filter<Reader>> characterFilters,
             Supplier<Tokenizer> tokenizerFactory,
-            List<UnaryOperator<TokenStream>> tokenFilters) {
+            List<Filter<TokenStream>> tokenFilters) {
         this.characterFilters = List.copyOf(characterFilters);
         this.tokenizerFactory = tokenizerFactory;
         this.tokenFilters = List.copyOf(tokenFilters);
+    }
+
+    /** Returns the most characters that the character filters of {@code analyzer} could emit for one. */
+    static double getCharacterExpansion(Analyzer analyzer) {
+        return analyzer instanceof AnalysisChain chain ? multiplyExpansions(chain.characterFilters) : 1;
+    }
+
+    /** Returns the most tokens, as {@link TokenCounter} counts them, that {@code analyzer} emits for one character. */
+    static double getTokenExpansion(Analyzer analyzer) {
+        return analyzer instanceof AnalysisChain chain
+                ? getCharacterExpansion(chain) * multiplyExpansions(chain.tokenFilters)
+                : 1;
+    }
+
+    private static double multiplyExpansions(List<? extends Filter<?>> filters) {
+        double product = 1;
+        for (Filter<?> filter : filters) {
+            product *= filter.maxExpansion();
+        }
+        return product;
     }
 
     @Override
@@ -32,17 +59,21 @@ final class AnalysisChain extends Analyzer {
     @Override
     protected TokenStream normalize(String fieldName, TokenStream input) {
         TokenStream output = input;
-        for (UnaryOperator<TokenStream> filter : tokenFilters) {
-            output = filter.apply(output);
+        for (Filter<TokenStream> filter : tokenFilters) {
+            output = filter.operator().apply(output);
         }
         return output;
     }
 
     @Override
     protected Reader initReader(String fieldName, Reader input) {
-        Reader output = input;
-        for (UnaryOperator<Reader> filter : characterFilters) {
-            output = filter.apply(output);
+        CountingCharFilter original = getCharacterExpansion(this) > CountingCharFilter.MAX_EXPANSION
+                ? new CountingCharFilter(input, null)
+                : null;
+        Reader output = original == null ? input : original;
+        for (Filter<Reader> filter : characterFilters) {
+            Reader filtered = filter.operator().apply(output);
+            output = original == null ? filtered : new CountingCharFilter(filtered, original);
         }
         return output;
     }

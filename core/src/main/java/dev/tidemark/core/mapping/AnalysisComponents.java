@@ -1,13 +1,10 @@
 package dev.tidemark.core.mapping;
 
 import dev.tidemark.core.JsonObjectReader;
-import java.io.IOException;
+import dev.tidemark.core.mapping.AnalysisChain.Filter;
 import java.io.Reader;
-import java.io.StringReader;
-import java.text.ParseException;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
@@ -27,9 +24,6 @@ import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
 import org.apache.lucene.analysis.miscellaneous.TrimFilter;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
-import org.apache.lucene.analysis.synonym.SolrSynonymParser;
-import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
-import org.apache.lucene.analysis.synonym.SynonymMap;
 
 /** Creates the parts of a custom analyzer from their definitions. */
 final class AnalysisComponents {
@@ -62,11 +56,12 @@ final class AnalysisComponents {
         return definition.getInt("max_token_length", MAX_TOKEN_LENGTH, 1, MAX_TOKEN_LENGTH);
     }
 
-    static UnaryOperator<Reader> createCharacterFilter(JsonObjectReader definition) {
+    static Filter<Reader> createCharacterFilter(JsonObjectReader definition) {
         if (definition.getChoice("type", "html_strip", "mapping").equals("html_strip")) {
-            return HTMLStripCharFilter::new;
+            return new Filter<>(HTMLStripCharFilter::new);
         }
         NormalizeCharMap.Builder builder = new NormalizeCharMap.Builder();
+        double maxExpansion = 1;
         for (String rule : definition.listStrings("mappings")) {
             String[] sides = rule.split("=>", -1);
             if (sides.length != 2
@@ -76,48 +71,55 @@ final class AnalysisComponents {
                         + "]; expected [a => b] without escapes, where b is at most 4 times as long as a");
             }
             builder.add(sides[0].trim(), sides[1].trim());
+            maxExpansion = Math.max(
+                    maxExpansion,
+                    (double) sides[1].trim().length() / sides[0].trim().length());
         }
         NormalizeCharMap rules = builder.build();
-        return input -> new MappingCharFilter(rules, input);
+        return new Filter<>(input -> new MappingCharFilter(rules, input), maxExpansion);
     }
 
     /** Creates a token filter. {@code precedingChain} analyzes the rules of a synonym filter. */
-    static UnaryOperator<TokenStream> createTokenFilter(JsonObjectReader definition, Analyzer precedingChain) {
+    static Filter<TokenStream> createTokenFilter(
+            JsonObjectReader definition, Analyzer precedingChain, SynonymCompiler synonyms) {
         String type = definition.getString("type");
         return switch (type) {
-            case "lowercase" -> LowerCaseFilter::new;
-            case "uppercase" -> UpperCaseFilter::new;
-            case "trim" -> TrimFilter::new;
+            case "lowercase" -> new Filter<>(LowerCaseFilter::new);
+            case "uppercase" -> new Filter<>(UpperCaseFilter::new);
+            case "trim" -> new Filter<>(TrimFilter::new);
             case "asciifolding" -> {
                 boolean preserveOriginal = definition.getBoolean("preserve_original", false);
-                yield input -> new ASCIIFoldingFilter(input, preserveOriginal);
+                yield new Filter<>(input -> new ASCIIFoldingFilter(input, preserveOriginal), preserveOriginal ? 2 : 1);
             }
             case "stop" -> {
                 CharArraySet words = getStopWords(definition, "_english_", definition.getBoolean("ignore_case", false));
-                yield input -> new StopFilter(input, words);
+                yield new Filter<>(input -> new StopFilter(input, words));
             }
             case "stemmer" ->
-                Languages.createStemmer(definition.getString("language", definition.getString("name", "porter")));
-            case "porter_stem" -> Languages.createStemmer("porter");
-            case "kstem" -> Languages.createStemmer("kstem");
+                new Filter<>(Languages.createStemmer(
+                        definition.getString("language", definition.getString("name", "porter"))));
+            case "porter_stem" -> new Filter<>(Languages.createStemmer("porter"));
+            case "kstem" -> new Filter<>(Languages.createStemmer("kstem"));
             case "keyword_marker" -> {
                 CharArraySet words = new CharArraySet(
                         definition.listStrings("keywords"), definition.getBoolean("ignore_case", false));
-                yield input -> new SetKeywordMarkerFilter(input, words);
+                yield new Filter<>(input -> new SetKeywordMarkerFilter(input, words));
             }
             case "length" -> {
                 int minimum = definition.getInt("min", 0, 0, Integer.MAX_VALUE);
                 int maximum = definition.getInt("max", Integer.MAX_VALUE, minimum, Integer.MAX_VALUE);
-                yield input -> new LengthFilter(input, minimum, maximum);
+                yield new Filter<>(input -> new LengthFilter(input, minimum, maximum));
             }
             case "edge_ngram" -> {
                 int minimum = definition.getInt("min_gram", 1, 1, MAX_TOKEN_LENGTH);
                 int maximum = definition.getInt("max_gram", 2, minimum, MAX_TOKEN_LENGTH);
                 boolean preserveOriginal = definition.getBoolean("preserve_original", false);
-                yield input -> new EdgeNGramTokenFilter(input, minimum, maximum, preserveOriginal);
+                yield new Filter<>(
+                        input -> new EdgeNGramTokenFilter(input, minimum, maximum, preserveOriginal),
+                        maximum - minimum + (preserveOriginal ? 2 : 1));
             }
             case "synonym", "synonym_graph" ->
-                createSynonymFilter(definition, type.equals("synonym_graph"), precedingChain);
+                synonyms.createFilter(definition, type.equals("synonym_graph"), precedingChain);
             default -> throw definition.createError("has the unsupported token filter type [" + type + "]");
         };
     }
@@ -136,28 +138,5 @@ final class AnalysisComponents {
             }
         }
         return words;
-    }
-
-    // OpenSearch's "synonym" is the deprecated filter, whose token positions differ from the graph filter's.
-    @SuppressWarnings("deprecation")
-    private static UnaryOperator<TokenStream> createSynonymFilter(
-            JsonObjectReader definition, boolean graph, Analyzer precedingChain) {
-        SolrSynonymParser parser = new SolrSynonymParser(true, definition.getBoolean("expand", true), precedingChain);
-        definition.getChoice("format", "solr");
-        List<String> rules = definition.listStrings("synonyms");
-        definition.rejectUnreadKeys();
-        definition.getNode("synonyms");
-        try {
-            parser.parse(new StringReader(String.join("\n", rules)));
-            SynonymMap synonyms = parser.build();
-            if (synonyms.fst == null) {
-                return UnaryOperator.identity();
-            }
-            return graph
-                    ? input -> new SynonymGraphFilter(input, synonyms, false)
-                    : input -> new org.apache.lucene.analysis.synonym.SynonymFilter(input, synonyms, false);
-        } catch (IOException | ParseException e) {
-            throw definition.createError("has invalid [synonyms]: " + e.getMessage() + ": " + e.getCause());
-        }
     }
 }

@@ -2,16 +2,18 @@ package dev.tidemark.core.mapping;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.AnalysisChain.Filter;
 import java.io.Reader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -22,7 +24,9 @@ import org.apache.lucene.analysis.core.SimpleAnalyzer;
 import org.apache.lucene.analysis.core.StopAnalyzer;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The analyzers and normalizers of one index: the built-in ones and those of its {@code analysis}. Thread-safe. */
 public final class Analyzers {
@@ -32,14 +36,21 @@ public final class Analyzers {
     /** Irish and Turkish treat some capital letters of ASCII specially, and Thai has another tokenizer. */
     private static final Set<String> NON_WORD_LANGUAGES = Set.of("irish", "thai", "turkish");
 
+    /** The parameters whose list may be given as one string with commas. */
+    private static final List<String> LIST_PARAMETERS = List.of("stopwords", "keywords", "filter", "char_filter");
+
     private final JsonNode analysis;
+    private final int indexingVersion;
+    private final SynonymCompiler synonyms;
     private final Set<Analyzer> wordAnalyzers = ConcurrentHashMap.newKeySet();
     private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>();
     private final Map<String, Analyzer> normalizers = new HashMap<>();
 
     /** Validates every definition in {@code analysis}, whether or not a field uses it. */
-    Analyzers(JsonNode analysis) {
+    Analyzers(JsonNode analysis, int indexingVersion) {
+        this.indexingVersion = indexingVersion;
         this.analysis = analysis;
+        synonyms = new SynonymCompiler(indexingVersion);
         JsonObjectReader reader = new JsonObjectReader(analysis, "analysis", ERROR_TYPE);
         reader.listProperties("tokenizer")
                 .forEach(entry -> createComponent("tokenizer", entry.getKey(), AnalysisComponents::createTokenizer));
@@ -50,7 +61,8 @@ public final class Analyzers {
                 .forEach(entry -> createChain(List.of(), KeywordTokenizer::new, List.of(entry.getKey())));
         reader.listProperties("analyzer").forEach(entry -> getAnalyzer(entry.getKey()));
         normalizers.put(
-                "lowercase", new AnalysisChain(List.of(), KeywordTokenizer::new, List.of(LowerCaseFilter::new)));
+                "lowercase",
+                new AnalysisChain(List.of(), KeywordTokenizer::new, List.of(new Filter<>(LowerCaseFilter::new))));
         reader.listProperties("normalizer")
                 .forEach(entry -> normalizers.put(
                         entry.getKey(), createComponent("normalizer", entry.getKey(), this::createNormalizer)));
@@ -70,7 +82,14 @@ public final class Analyzers {
                 : wordAnalyzers.contains(analyzer);
     }
 
-    boolean isDefined(String analyzerName) {
+    /** Returns the search analyzer of a field that has no {@code search_analyzer}, given its {@code analyzer}. */
+    String getDefaultSearchName(@Nullable String indexAnalyzerName) {
+        return isDefined("default_search") && (indexAnalyzerName == null || indexingVersion >= 2)
+                ? "default_search"
+                : Objects.requireNonNullElse(indexAnalyzerName, "default");
+    }
+
+    private boolean isDefined(String analyzerName) {
         return analysis.path("analyzer").has(analyzerName);
     }
 
@@ -82,13 +101,31 @@ public final class Analyzers {
         return normalizer;
     }
 
-    /** Creates a component from its definition. A name without a definition is a type with default parameters. */
-    private <T> T createComponent(String kind, String name, Function<JsonObjectReader, T> factory) {
+    /** Returns the definition of a component. A name without a definition is a type with default parameters. */
+    private JsonNode getDefinition(String kind, String name) {
         JsonNode definition = analysis.path(kind).get(name);
-        JsonObjectReader reader = new JsonObjectReader(
-                definition == null ? Json.MAPPER.createObjectNode().put("type", name) : definition,
-                "analysis." + kind + "." + name,
-                ERROR_TYPE);
+        if (definition == null) {
+            ObjectNode builtIn = Json.MAPPER.createObjectNode().put("type", name);
+            return name.equals("edge_ngram") && indexingVersion >= 2 ? builtIn.put("max_gram", 1) : builtIn;
+        }
+        if (indexingVersion < 2 || !(definition instanceof ObjectNode parameters)) {
+            return definition;
+        }
+        ObjectNode expanded = Json.MAPPER.createObjectNode().setAll(parameters);
+        for (String key : LIST_PARAMETERS) {
+            if (parameters.path(key).isString()) {
+                Stream.of(parameters.get(key).asString().split(",", -1))
+                        .map(String::trim)
+                        .filter(element -> !element.isEmpty())
+                        .forEach(expanded.putArray(key)::add);
+            }
+        }
+        return expanded;
+    }
+
+    private <T> T createComponent(String kind, String name, Function<JsonObjectReader, T> factory) {
+        JsonObjectReader reader =
+                new JsonObjectReader(getDefinition(kind, name), "analysis." + kind + "." + name, ERROR_TYPE);
         T component = factory.apply(reader);
         reader.rejectUnreadKeys();
         return component;
@@ -142,16 +179,16 @@ public final class Analyzers {
 
     private Analyzer createChain(
             List<String> characterFilterNames, Supplier<Tokenizer> tokenizer, List<String> filterNames) {
-        List<UnaryOperator<Reader>> characterFilters = characterFilterNames.stream()
+        List<Filter<Reader>> characterFilters = characterFilterNames.stream()
                 .map(name -> createComponent("char_filter", name, AnalysisComponents::createCharacterFilter))
                 .toList();
-        List<UnaryOperator<TokenStream>> filters = new ArrayList<>();
+        List<Filter<TokenStream>> filters = new ArrayList<>();
         for (String name : filterNames) {
             try (Analyzer precedingChain = new AnalysisChain(characterFilters, tokenizer, filters)) {
                 filters.add(createComponent(
                         "filter",
                         name,
-                        definition -> AnalysisComponents.createTokenFilter(definition, precedingChain)));
+                        definition -> AnalysisComponents.createTokenFilter(definition, precedingChain, synonyms)));
             }
         }
         return new AnalysisChain(characterFilters, tokenizer, filters);

@@ -3,6 +3,7 @@ package dev.tidemark.core.mapping;
 import dev.tidemark.core.JsonObjectReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexableField;
@@ -23,7 +24,9 @@ public abstract sealed class FieldMapping implements Mapping
     private final boolean indexed;
     private final boolean docValues;
 
-    /** The multi-fields and {@code copy_to} targets, which receive each value of this field. */
+    final List<FieldMapping> multiFields = new ArrayList<>();
+
+    /** The fields that also receive each value: the multi-fields, the {@code copy_to} targets and their multi-fields. */
     final List<FieldMapping> copyTargets = new ArrayList<>();
 
     FieldMapping(String name, JsonObjectReader parameters, boolean supportsDocValues) {
@@ -54,6 +57,11 @@ public abstract sealed class FieldMapping implements Mapping
         return false;
     }
 
+    /** Returns the most tokens, as {@link TokenCounter} counts them, that one byte of a value's JSON becomes. */
+    double getMaxTokensPerByte() {
+        return 1;
+    }
+
     public final Query createExistsQuery() {
         return docValues || hasNorms() ? new FieldExistsQuery(name) : new TermQuery(new Term(FIELD_NAMES_FIELD, name));
     }
@@ -65,16 +73,21 @@ public abstract sealed class FieldMapping implements Mapping
      * @param quoted whether the JSON value is a string
      * @throws IllegalArgumentException if the value is malformed
      */
-    abstract void addValue(@Nullable String text, boolean quoted, @Nullable List<IndexableField> document);
+    abstract void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document);
 
     /** Returns whether a malformed value is skipped instead of rejecting the document. */
     boolean ignoresMalformed() {
         return false;
     }
 
-    final void addExistsMarker(List<IndexableField> document) {
+    /** Returns whether an object in place of a scalar is skipped instead of rejecting the document. */
+    boolean ignoresObjects() {
+        return false;
+    }
+
+    final void addExistsMarker(Consumer<IndexableField> document) {
         if (indexed && !docValues && !hasNorms()) {
-            document.add(new StringField(FIELD_NAMES_FIELD, name, Field.Store.NO));
+            document.accept(new StringField(FIELD_NAMES_FIELD, name, Field.Store.NO));
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.tidemark.core.mapping;
 
 import dev.tidemark.core.JsonObjectReader;
-import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.index.IndexableField;
@@ -11,11 +11,13 @@ import tools.jackson.databind.JsonNode;
 /** A {@code geo_point} field. */
 public final class GeoPointMapping extends FieldMapping {
     private final boolean ignoreMalformed;
+    private final boolean continuesAfterMalformed;
     private final @Nullable GeoPoint nullValue;
 
-    GeoPointMapping(String name, JsonObjectReader parameters) {
+    GeoPointMapping(String name, JsonObjectReader parameters, int indexingVersion) {
         super(name, parameters, true);
         ignoreMalformed = parameters.getBoolean("ignore_malformed", false);
+        continuesAfterMalformed = ignoreMalformed && indexingVersion >= 2;
         JsonNode nullNode = parameters.findNode("null_value");
         nullValue = nullNode == null ? null : GeoPoint.parsePoint(nullNode);
     }
@@ -26,7 +28,7 @@ public final class GeoPointMapping extends FieldMapping {
     }
 
     @Override
-    void addValue(@Nullable String text, boolean quoted, @Nullable List<IndexableField> document) {
+    void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document) {
         if (text != null && !quoted) {
             throw new IllegalArgumentException("expected a geo point");
         }
@@ -34,21 +36,27 @@ public final class GeoPointMapping extends FieldMapping {
     }
 
     /** Adds the points of a JSON object or array. */
-    void addPoints(JsonNode value, @Nullable List<IndexableField> document) {
+    void addPoints(JsonNode value, @Nullable Consumer<IndexableField> document) {
         for (JsonNode point : GeoPoint.splitPoints(value)) {
-            addPoint(GeoPoint.parsePoint(point), document);
+            try {
+                addPoint(GeoPoint.parsePoint(point), document);
+            } catch (IllegalArgumentException e) {
+                if (!continuesAfterMalformed) {
+                    throw e;
+                }
+            }
         }
     }
 
-    private void addPoint(@Nullable GeoPoint point, @Nullable List<IndexableField> document) {
+    private void addPoint(@Nullable GeoPoint point, @Nullable Consumer<IndexableField> document) {
         if (point == null || document == null) {
             return;
         }
         if (isIndexed()) {
-            document.add(new LatLonPoint(getName(), point.latitude(), point.longitude()));
+            document.accept(new LatLonPoint(getName(), point.latitude(), point.longitude()));
         }
         if (hasDocValues()) {
-            document.add(new LatLonDocValuesField(getName(), point.latitude(), point.longitude()));
+            document.accept(new LatLonDocValuesField(getName(), point.latitude(), point.longitude()));
         }
         addExistsMarker(document);
     }

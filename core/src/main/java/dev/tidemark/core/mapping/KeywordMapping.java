@@ -2,7 +2,7 @@ package dev.tidemark.core.mapping;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
-import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
@@ -48,7 +48,13 @@ public final class KeywordMapping extends FieldMapping {
     }
 
     @Override
-    void addValue(@Nullable String text, boolean quoted, @Nullable List<IndexableField> document) {
+    double getMaxTokensPerByte() {
+        return (normalizer == null ? 1 : AnalysisChain.getTokenExpansion(normalizer))
+                * (nullValue == null ? 1 : TokenCounter.countTermTokens(nullValue.length()));
+    }
+
+    @Override
+    void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document) {
         String value = text == null ? nullValue : text;
         if (value == null || value.length() > maxLength || !(isIndexed() || hasDocValues())) {
             return;
@@ -56,7 +62,7 @@ public final class KeywordMapping extends FieldMapping {
         BytesRef term = normalizeTerm(value);
         checkTermLength(getName(), term);
         if (document != null) {
-            document.add(
+            document.accept(
                     isIndexed()
                             ? new TermField(getName(), term, fieldType)
                             : new SortedSetDocValuesField(getName(), term));

@@ -22,10 +22,12 @@ final class MappingParser {
     private static final int MAX_FIELD_COUNT = 1000;
 
     private final Analyzers analyzers;
+    private final int indexingVersion;
     private final Map<String, Mapping> mappingsByPath = new TreeMap<>();
     private final Map<FieldMapping, List<String>> copyTargetNames = new LinkedHashMap<>();
 
-    MappingParser(Analyzers analyzers) {
+    MappingParser(Analyzers analyzers, int indexingVersion) {
+        this.indexingVersion = indexingVersion;
         this.analyzers = analyzers;
     }
 
@@ -82,6 +84,9 @@ final class MappingParser {
                         "[copy_to] of field [" + field.getName() + "] names the unmapped field [" + name + "]");
             }
             field.copyTargets.add(target);
+            if (indexingVersion >= 2) {
+                field.copyTargets.addAll(target.multiFields);
+            }
         }));
         return root;
     }
@@ -130,9 +135,10 @@ final class MappingParser {
             field = switch (type) {
                 case "text" -> new TextMapping(name, reader, analyzers);
                 case "keyword" -> new KeywordMapping(name, reader, analyzers);
-                case "geo_point" -> new GeoPointMapping(name, reader);
+                case "geo_point" -> new GeoPointMapping(name, reader, indexingVersion);
                 case "long", "integer", "short", "byte", "double", "float", "date", "boolean" ->
-                    new NumericMapping(name, NumericType.valueOf(type.toUpperCase(Locale.ROOT)), reader);
+                    new NumericMapping(
+                            name, NumericType.valueOf(type.toUpperCase(Locale.ROOT)), reader, indexingVersion);
                 default -> throw reader.createError("has the unsupported field type [" + type + "]");
             };
         } catch (IllegalArgumentException e) {
@@ -156,6 +162,7 @@ final class MappingParser {
                 throw reader.createError("multi-field [" + entry.getKey()
                         + "] must have a leaf type, a name without dots, and no [fields] or [copy_to]");
             }
+            field.multiFields.add(multiField);
             field.copyTargets.add(multiField);
         }
         return field;

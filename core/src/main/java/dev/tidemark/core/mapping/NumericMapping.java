@@ -3,7 +3,7 @@ package dev.tidemark.core.mapping;
 import dev.tidemark.core.JsonObjectReader;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
-import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.LongField;
 import org.apache.lucene.document.LongPoint;
@@ -19,15 +19,18 @@ public final class NumericMapping extends FieldMapping {
     private final DateFormat dateFormat;
     private final boolean coerce;
     private final boolean ignoreMalformed;
+    private final boolean ignoreObjects;
     private final @Nullable Long nullValue;
 
-    NumericMapping(String name, NumericType type, JsonObjectReader parameters) {
+    NumericMapping(String name, NumericType type, JsonObjectReader parameters, int indexingVersion) {
         super(name, parameters, true);
         this.type = type;
         String format = type == NumericType.DATE ? parameters.findString("format") : null;
-        dateFormat = format == null ? DateFormat.DEFAULT : DateFormat.parseFormat(format);
+        dateFormat = DateFormat.parseFormat(format == null ? DateFormat.DEFAULT_NAME : format, indexingVersion);
+        dateFormat.checkPatterns();
         coerce = type == NumericType.DATE || type == NumericType.BOOLEAN || parameters.getBoolean("coerce", true);
         ignoreMalformed = type != NumericType.BOOLEAN && parameters.getBoolean("ignore_malformed", false);
+        ignoreObjects = ignoreMalformed && indexingVersion >= 2;
         String nullText = parameters.findString("null_value");
         nullValue = nullText == null ? null : parseValue(nullText);
     }
@@ -64,7 +67,12 @@ public final class NumericMapping extends FieldMapping {
     }
 
     @Override
-    void addValue(@Nullable String text, boolean quoted, @Nullable List<IndexableField> document) {
+    boolean ignoresObjects() {
+        return ignoreObjects;
+    }
+
+    @Override
+    void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document) {
         if (quoted && !coerce) {
             throw new IllegalArgumentException("value is a string, and [coerce] is false");
         }
@@ -74,18 +82,18 @@ public final class NumericMapping extends FieldMapping {
             return;
         }
         if (isIndexed() && hasDocValues() && type != NumericType.BOOLEAN) {
-            document.add(new LongField(getName(), value, Field.Store.NO));
+            document.accept(new LongField(getName(), value, Field.Store.NO));
             return;
         }
         if (isIndexed()) {
-            document.add(
+            document.accept(
                     type == NumericType.BOOLEAN
                             ? new StringField(
                                     getName(), createBooleanTerm(value).bytes(), Field.Store.NO)
                             : new LongPoint(getName(), value));
         }
         if (hasDocValues()) {
-            document.add(new SortedNumericDocValuesField(getName(), value));
+            document.accept(new SortedNumericDocValuesField(getName(), value));
         }
         addExistsMarker(document);
     }

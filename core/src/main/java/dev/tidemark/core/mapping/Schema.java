@@ -34,17 +34,20 @@ public final class Schema {
     private final Map<String, Mapping> mappingsByPath;
     private final List<FieldMapping> fields = new ArrayList<>();
     private final List<SortKey> sortKeys;
+    private final double maxTokensPerByte;
     private final Analyzer analyzer = new FieldAnalyzer();
 
     private Schema(Layout layout) {
+        int indexingVersion = layout.indexingVersion();
         ObjectNode settings = Layouts.parseObject(layout.settingsJson());
         try {
-            analyzers =
-                    new Analyzers(settings.has("analysis") ? settings.get("analysis") : Json.MAPPER.createObjectNode());
+            analyzers = new Analyzers(
+                    settings.has("analysis") ? settings.get("analysis") : Json.MAPPER.createObjectNode(),
+                    indexingVersion);
         } catch (IllegalArgumentException e) {
             throw ApiException.illegalArgument("invalid [analysis] settings: " + e.getMessage());
         }
-        MappingParser parser = new MappingParser(analyzers);
+        MappingParser parser = new MappingParser(analyzers, indexingVersion);
         root = parser.parseRoot(Layouts.renderMappings(layout));
         mappingsByPath = new HashMap<>(parser.getMappingsByPath());
         for (Mapping mapping : parser.getMappingsByPath().values()) {
@@ -52,6 +55,12 @@ public final class Schema {
                 fields.add(field);
             }
         }
+        maxTokensPerByte = fields.stream()
+                .mapToDouble(field -> field.getMaxTokensPerByte()
+                        + field.copyTargets.stream()
+                                .mapToDouble(FieldMapping::getMaxTokensPerByte)
+                                .sum())
+                .reduce(0, Math::max);
         sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
     }
 
@@ -63,12 +72,21 @@ public final class Schema {
     /** Checks that {@code source} is one UTF-8 JSON object that {@link #createDocument} accepts. */
     public void validateSource(String id, byte[] source, int maxDepth) {
         SourceParser.parseSource(root, id, source, maxDepth, null);
+        checkTokenCount(id, source);
+    }
+
+    /** Checks the limit on a document's tokens. A source that is too short to reach it is not parsed. */
+    public void checkTokenCount(String id, byte[] source) {
+        if (source.length * maxTokensPerByte > TokenCounter.MAX_TOKEN_COUNT) {
+            SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, new TokenCounter(id, analyzer)::addField);
+        }
     }
 
     /** Returns the Lucene document of {@code put}, whose source has passed validation under some schema. */
     public List<IndexableField> createDocument(Put put) {
+        checkTokenCount(put.id(), put.source());
         List<IndexableField> document = StoredDocuments.createUnindexedDocument(put);
-        SourceParser.parseSource(root, put.id(), put.source(), Integer.MAX_VALUE, document);
+        SourceParser.parseSource(root, put.id(), put.source(), Integer.MAX_VALUE, document::add);
         return document;
     }
 

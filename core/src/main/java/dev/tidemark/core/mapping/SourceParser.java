@@ -5,7 +5,7 @@ import dev.tidemark.core.mapping.ObjectMapping.Dynamic;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -30,10 +30,10 @@ final class SourceParser {
     private final JsonParser parser;
     private final int sourceLength;
     private final int maxDepth;
-    private final @Nullable List<IndexableField> document;
+    private final @Nullable Consumer<IndexableField> document;
 
     private SourceParser(
-            String id, JsonParser parser, int sourceLength, int maxDepth, @Nullable List<IndexableField> document) {
+            String id, JsonParser parser, int sourceLength, int maxDepth, @Nullable Consumer<IndexableField> document) {
         this.sourceLength = sourceLength;
         this.id = id;
         this.parser = parser;
@@ -57,7 +57,7 @@ final class SourceParser {
 
     /** Appends the mapped fields of {@code source} to {@code document}, or only validates if that is null. */
     static void parseSource(
-            ObjectMapping root, String id, byte[] source, int maxDepth, @Nullable List<IndexableField> document) {
+            ObjectMapping root, String id, byte[] source, int maxDepth, @Nullable Consumer<IndexableField> document) {
         if (document == null && !isValidUtf8(source)) {
             throw createError(id, "the source is not valid UTF-8");
         }
@@ -151,11 +151,15 @@ final class SourceParser {
 
     private void parseField(FieldMapping field, JsonToken token) {
         if (token == JsonToken.START_OBJECT) {
-            throw createFieldError(field, "the value is an object");
+            if (!field.ignoresObjects() || !field.copyTargets.stream().allMatch(FieldMapping::ignoresObjects)) {
+                throw createFieldError(field, "the value is an object");
+            }
+            parseValue(null);
+            return;
         }
         if (document == null
-                && sourceLength <= TextMapping.UNCHECKED_LENGTH
-                && field instanceof TextMapping
+                && field instanceof TextMapping textField
+                && sourceLength <= textField.getUncheckedLength()
                 && field.copyTargets.isEmpty()) {
             return; // Every short text is valid, and the parser checks the syntax of a string that it skips.
         }

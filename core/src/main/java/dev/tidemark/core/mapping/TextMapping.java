@@ -3,7 +3,7 @@ package dev.tidemark.core.mapping;
 import dev.tidemark.core.JsonObjectReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
@@ -11,13 +11,14 @@ import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
 import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code text} field. */
 public final class TextMapping extends FieldMapping {
-    /** No token filter expands a value of this length to Lucene's maximum term length, so it needs no check. */
-    static final int UNCHECKED_LENGTH = 2048;
+    /** No token filter turns one character into more bytes of a term. */
+    private static final int MAX_BYTES_PER_CHARACTER = 8;
 
     /** Keeps the positions of a document's longest possible array within an int. */
     private static final int MAX_POSITION_GAP = 1000;
@@ -26,17 +27,20 @@ public final class TextMapping extends FieldMapping {
     private final Analyzer indexAnalyzer;
     private final Analyzer searchAnalyzer;
     private final int positionGap;
+    private final int uncheckedLength;
     private final boolean usesStandardDefaults;
     private final boolean analyzesWords;
 
     TextMapping(String name, JsonObjectReader parameters, Analyzers analyzers) {
         super(name, parameters, false);
-        String analyzerName = parameters.findString("analyzer");
-        String defaultSearchName = analyzerName != null
-                ? analyzerName
-                : analyzers.isDefined("default_search") ? "default_search" : "default";
-        indexAnalyzer = analyzers.getAnalyzer(analyzerName == null ? "default" : analyzerName);
-        searchAnalyzer = analyzers.getAnalyzer(parameters.getString("search_analyzer", defaultSearchName));
+        String analyzerName = parameters.getString("analyzer", "default");
+        indexAnalyzer = analyzers.getAnalyzer(analyzerName);
+        searchAnalyzer = analyzers.getAnalyzer(parameters.getString(
+                "search_analyzer", analyzers.getDefaultSearchName(parameters.findString("analyzer"))));
+        double characterExpansion = AnalysisChain.getCharacterExpansion(indexAnalyzer);
+        uncheckedLength = characterExpansion > CountingCharFilter.MAX_EXPANSION
+                ? 0
+                : (int) (IndexWriter.MAX_TERM_LENGTH / (MAX_BYTES_PER_CHARACTER * characterExpansion));
         usesStandardDefaults = indexAnalyzer instanceof StandardAnalyzer standard
                 && standard.getStopwordSet().isEmpty()
                 && standard.getMaxTokenLength() == StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH;
@@ -69,21 +73,31 @@ public final class TextMapping extends FieldMapping {
         return positionGap;
     }
 
+    /** Returns the length up to which every value is valid, because none of its terms can be too long. */
+    int getUncheckedLength() {
+        return uncheckedLength;
+    }
+
+    @Override
+    double getMaxTokensPerByte() {
+        return AnalysisChain.getTokenExpansion(indexAnalyzer);
+    }
+
     @Override
     boolean hasNorms() {
         return !fieldType.omitNorms();
     }
 
     @Override
-    void addValue(@Nullable String text, boolean quoted, @Nullable List<IndexableField> document) {
+    void addValue(@Nullable String text, boolean quoted, @Nullable Consumer<IndexableField> document) {
         if (text == null || !isIndexed()) {
             return;
         }
-        if (text.length() > UNCHECKED_LENGTH) {
+        if (text.length() > uncheckedLength) {
             checkTermLengths(text);
         }
         if (document != null) {
-            document.add(
+            document.accept(
                     usesStandardDefaults
                             ? new StandardTextField(getName(), text, fieldType)
                             : analyzesWords

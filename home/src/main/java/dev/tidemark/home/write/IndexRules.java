@@ -55,7 +55,14 @@ final class IndexRules {
         checkLength(id, merged.source());
         // A source that is newer than every generation has passed all of them, and a top-level member is valid or not
         // by itself. A member that was merged, such as a geo point, depends on both sides.
-        validateMembers(id, baseSeqNo > newestGenerationSeqNo && !merged.nested() ? patch : merged.source());
+        if (baseSeqNo <= newestGenerationSeqNo || merged.nested()) {
+            validateMembers(id, merged.source());
+            return;
+        }
+        validateMembers(id, patch);
+        for (Schema schema : schemas) {
+            schema.checkTokenCount(id, merged.source());
+        }
     }
 
     private void checkLength(String id, byte[] source) {

@@ -215,4 +215,20 @@ class WriteRulesTest {
                 .extracting(WriteResult::getHttpStatus)
                 .containsExactly(201, 409);
     }
+
+    @Test
+    void limitsTheTokensOfAMergedDocument() {
+        SimulatedHome home = new SimulatedHome(1, Map.of());
+        home.createIndex(INDEX_NAME, """
+                {'settings': {'analysis': {'filter.prefixes': {'type': 'edge_ngram', 'max_gram': 255},
+                                           'analyzer.default': {'tokenizer': 'standard', 'filter': 'prefixes'}}},
+                 'mappings': {'properties': {'a': {'type': 'text'}, 'b': {'type': 'text'}}}}""");
+        String text = ("x".repeat(255) + " ").repeat(600);
+
+        List<WriteResult> results = home.write(
+                Writes.createIndexWrite("1", "{'a': '" + text + "'}"),
+                Writes.createUpdate("1", "{'doc': {'b': '" + text + "'}}"));
+
+        assertThat(results).extracting(WriteResult::getHttpStatus).containsExactly(201, 400);
+    }
 }

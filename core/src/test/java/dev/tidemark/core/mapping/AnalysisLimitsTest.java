@@ -1,0 +1,116 @@
+package dev.tidemark.core.mapping;
+
+import static dev.tidemark.core.mapping.IndexingVersionTest.createSchema;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.record.DocumentRecord.Put;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AnalysisLimitsTest {
+    private static final String PREFIX_ANALYSIS = """
+            {'filter': {'prefixes': {'type': 'edge_ngram', 'max_gram': 255}},
+             'analyzer': {'default': {'tokenizer': 'standard', 'filter': 'prefixes'}}}""";
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void limitsThePrefixesOfLongWords(int indexingVersion) {
+        Schema schema = createSchema(PREFIX_ANALYSIS, createMultiFields("'type': 'text'", 32), indexingVersion);
+
+        assertRejected(schema, "'" + ("x".repeat(255) + " ").repeat(40) + "'", "more than 2000000 tokens");
+        assertAccepted(schema, "'" + "coat ".repeat(5_000) + "'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "keyword", "long"})
+    void limitsTheCopiesOfAnArray(String type) {
+        Schema schema = createSchema("{}", createMultiFields("'type': '" + type + "'", 100), 2);
+
+        assertRejected(schema, "[" + "1,".repeat(20_000) + "1]", "more than 2000000 tokens");
+    }
+
+    @Test
+    void countsNullValuesAndSynonyms() {
+        String nullValue = "'type': 'keyword', 'null_value': '" + "x".repeat(32_000) + "'";
+        Schema synonyms = createSchema(
+                createSynonymAnalysis("a => " + joinItems(2_000, i -> "w" + i)), "{'f': {'type': 'text'}}", 2);
+
+        assertRejected(
+                createSchema("{}", createMultiFields(nullValue, 1), 2), "[" + "null,".repeat(600) + "1]", "tokens");
+        assertRejected(synonyms, "'" + "a ".repeat(1_010) + "'", "tokens");
+    }
+
+    @Test
+    void acceptsAMegabyteOfTextInSeveralFields() {
+        assertAccepted(
+                createSchema("{}", createMultiFields("'type': 'text'", 4), 2), "'" + "coat ".repeat(200_000) + "'");
+    }
+
+    @Test
+    void limitsTheOutputOfChainedCharacterFilters() {
+        IntFunction<Schema> schemaFactory = filterCount -> createSchema(
+                "{'char_filter': {'m': {'type': 'mapping', 'mappings': 'é => éééé'}}, 'analyzer': {'default': "
+                        + "{'tokenizer': 'keyword', 'char_filter': [" + joinItems(filterCount, _ -> "'m'") + "]}}}",
+                "{'f': {'type': 'text'}}",
+                2);
+
+        assertRejected(schemaFactory.apply(2), "'" + "é".repeat(1_500) + "'", "immense term");
+        assertRejected(schemaFactory.apply(9), "'é'", "more than 16 times");
+        assertAccepted(schemaFactory.apply(9), "'coat'");
+    }
+
+    @Test
+    void limitsTheSynonymPairsOfANewIndex() {
+        assertThatThrownBy(() -> createSchema(createSynonymAnalysis(joinItems(2_000, i -> "w" + i)), "{}", 2))
+                .isInstanceOf(ApiException.class)
+                .hasMessageContaining("more than 2000000 pairs");
+        String manyRules = joinItems(20_000, i -> "'a" + i + ", b" + i + ", c" + i + "'");
+        assertAccepted(
+                createSchema(
+                        createSynonymAnalysis(manyRules.substring(1, manyRules.length() - 1)),
+                        "{'f': {'type': 'text'}}",
+                        2),
+                "'a1 b2'");
+    }
+
+    private static String createSynonymAnalysis(String rule) {
+        return "{'filter': {'s': {'type': 'synonym', 'synonyms': ['" + rule
+                + "']}}, 'analyzer': {'default': {'tokenizer': 'standard', 'filter': 's'}}}";
+    }
+
+    private static String createMultiFields(String parameters, int count) {
+        return "{'f': {" + parameters + ", 'fields': {" + joinItems(count, i -> "'m" + i + "': {" + parameters + "}")
+                + "}}}";
+    }
+
+    private static String joinItems(int count, IntFunction<String> itemFactory) {
+        return IntStream.range(0, count).mapToObj(itemFactory).collect(Collectors.joining(","));
+    }
+
+    /** A replica refuses what home refuses, because the log may hold a record that home accepted without the limit. */
+    private static void assertRejected(Schema schema, String value, String reason) {
+        Put put = createPut(value);
+        assertThatThrownBy(() -> schema.validateSource(put.id(), put.source(), 10))
+                .isInstanceOf(ApiException.class)
+                .hasMessageContaining(reason);
+        assertThatThrownBy(() -> schema.createDocument(put)).hasMessageContaining(reason);
+    }
+
+    private static void assertAccepted(Schema schema, String value) {
+        Put put = createPut(value);
+        schema.validateSource(put.id(), put.source(), 10);
+        assertThat(schema.createDocument(put)).anyMatch(field -> field.name().equals("f"));
+    }
+
+    private static Put createPut(String value) {
+        return new Put(
+                1, 1, "id", 1, ("{'f': " + value + "}").replace('\'', '"').getBytes(UTF_8));
+    }
+}
