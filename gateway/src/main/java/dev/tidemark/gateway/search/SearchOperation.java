@@ -60,7 +60,8 @@ final class SearchOperation {
         this.limits = limits;
         IndexMetadata index = session.getCatalog().getIndex(search.indexName());
         Generation generation = session.getActiveGeneration(index);
-        definition = SearchDefinition.parseSearch(search.body(), Schema.of(generation.layout()), limits);
+        definition = SearchDefinition.parseSearch(
+                search.body(), Schema.of(generation.layout()), limits, task.getNowMillis());
         shards = index.listShards(generation);
         definition.checkQueries(search.json().length, Schema.of(generation.layout()), limits, task.getNowMillis());
         long limit = definition.hitCountLimit();

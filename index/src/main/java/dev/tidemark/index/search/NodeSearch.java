@@ -71,7 +71,8 @@ final class NodeSearch {
         this.limits = limits;
         this.deadline = deadline;
         schema = Schema.of(views.getFirst().getLayout());
-        search = SearchDefinition.parseSearch(Json.MAPPER.readTree(request.body()), schema, limits);
+        search =
+                SearchDefinition.parseSearch(Json.MAPPER.readTree(request.body()), schema, limits, request.nowMillis());
         share = (double) views.size() / views.getFirst().getLayout().shardCount();
         this.segments = segments;
     }

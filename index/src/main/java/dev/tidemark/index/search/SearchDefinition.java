@@ -37,7 +37,7 @@ public record SearchDefinition(
     /** The optional properties of each hit. */
     public record HitFields(SourceFilter source, boolean version, boolean seqNo) {}
 
-    public static SearchDefinition parseSearch(JsonNode body, Schema schema, SearchLimits limits) {
+    public static SearchDefinition parseSearch(JsonNode body, Schema schema, SearchLimits limits, long nowMillis) {
         JsonObjectReader reader = new JsonObjectReader(body, "search", "parsing_exception");
         String timeout = reader.getString("timeout", "-1");
         SearchDefinition search;
@@ -55,7 +55,7 @@ public record SearchDefinition(
                             SourceFilter.parseFilter(reader, SourceFilter.ALL),
                             reader.getBoolean("version", false),
                             reader.getBoolean("seq_no_primary_term", false)),
-                    new AggregationParser(schema, limits.maxNestingDepth()).parseAggregations(reader, 0),
+                    new AggregationParser(schema, limits.maxNestingDepth(), nowMillis).parseAggregations(reader, 0),
                     timeout.equals("-1") ? limits.timeout() : Units.parseDuration(timeout));
         } catch (IllegalArgumentException e) {
             throw ApiException.illegalArgument(String.valueOf(e.getMessage()));

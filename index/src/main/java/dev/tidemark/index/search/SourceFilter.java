@@ -7,18 +7,18 @@ import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** The {@code _source} parameter: which paths of a document are returned. A pattern may contain {@code *}. */
 public record SourceFilter(boolean enabled, List<String> includes, List<String> excludes) {
     public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
     private static final int MAX_PATTERN_COUNT = 1024;
-    private static final ObjectReader EXACT_NUMBER_READER =
-            Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
     public SourceFilter {
         if (includes.size() + excludes.size() > MAX_PATTERN_COUNT) {
@@ -62,8 +62,34 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
         if (includes.isEmpty() && excludes.isEmpty()) {
             return source;
         }
-        return Json.MAPPER.writeValueAsBytes(
-                filterObject(EXACT_NUMBER_READER.readTree(source), "", includes.isEmpty()));
+        try (JsonParser parser = Json.MAPPER.createParser(source)) {
+            parser.nextToken();
+            return Json.MAPPER.writeValueAsBytes(filterObject(readValue(parser), "", includes.isEmpty()));
+        }
+    }
+
+    /** Reads the value at the current token. Numbers stay text: no numeric type holds every one with its notation. */
+    private static JsonNode readValue(JsonParser parser) {
+        JsonNodeFactory nodes = JsonNodeFactory.instance;
+        return switch (parser.currentToken()) {
+            case START_OBJECT -> {
+                ObjectNode object = nodes.objectNode();
+                for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                    parser.nextToken();
+                    object.set(name, readValue(parser));
+                }
+                yield object;
+            }
+            case START_ARRAY -> {
+                ArrayNode array = nodes.arrayNode();
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    array.add(readValue(parser));
+                }
+                yield array;
+            }
+            case VALUE_STRING -> nodes.stringNode(parser.getString());
+            default -> nodes.rawValueNode(new RawValue(parser.getString()));
+        };
     }
 
     private ObjectNode filterObject(JsonNode object, String prefix, boolean parentIncluded) {

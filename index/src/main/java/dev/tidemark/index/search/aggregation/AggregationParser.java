@@ -8,6 +8,8 @@ import dev.tidemark.core.mapping.KeywordMapping;
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.index.search.query.DateMath;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +24,11 @@ public final class AggregationParser {
 
     private final Schema schema;
     private final int maxDepth;
+    private final long nowMillis;
     private int aggregationCount;
 
-    public AggregationParser(Schema schema, int maxDepth) {
+    public AggregationParser(Schema schema, int maxDepth, long nowMillis) {
+        this.nowMillis = nowMillis;
         this.schema = schema;
         this.maxDepth = maxDepth;
     }
@@ -81,13 +85,14 @@ public final class AggregationParser {
 
     private NumericValues parseNumericValues(JsonObjectReader parameters) {
         FieldMapping field = schema.resolveField(parameters.getString("field"));
-        NumericValues values = new NumericValues(ABSENT_FIELD, NumericType.DOUBLE, DateFormat.DEFAULT, null);
+        NumericValues values =
+                new NumericValues(ABSENT_FIELD, NumericType.DOUBLE, createDateMath(DateFormat.DEFAULT), null);
         if (field instanceof NumericMapping numeric && field.hasDocValues()) {
             String format = numeric.getType() == NumericType.DATE ? parameters.findString("format") : null;
             values = new NumericValues(
                     field.getName(),
                     numeric.getType(),
-                    format == null ? numeric.getDateFormat() : DateFormat.parseFormat(format),
+                    createDateMath(format == null ? numeric.getDateFormat() : DateFormat.parseFormat(format)),
                     null);
         } else if (field != null) {
             throw new IllegalArgumentException("field [" + field.getName() + "] of type [" + field.getTypeName()
@@ -96,6 +101,10 @@ public final class AggregationParser {
         String missing = parameters.findString("missing");
         return missing == null
                 ? values
-                : new NumericValues(values.fieldName(), values.type(), values.dateFormat(), values.parseValue(missing));
+                : new NumericValues(values.fieldName(), values.type(), values.dateMath(), values.parseValue(missing));
+    }
+
+    private DateMath createDateMath(DateFormat format) {
+        return new DateMath(format, ZoneOffset.UTC, nowMillis);
     }
 }

@@ -1,12 +1,11 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.mapping.DateFormat;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.query.DateMath;
 import java.io.IOException;
 import java.math.RoundingMode;
-import java.time.ZoneOffset;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.ArrayUtil;
@@ -22,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 record NumericValues(
         String fieldName,
         NumericType type,
-        DateFormat dateFormat,
+        DateMath dateMath,
         @Nullable Long missingValue) {
     /** The encoded values of one segment's documents. */
     final class Reader {
@@ -62,16 +61,21 @@ record NumericValues(
             return text.equals("true") ? 1 : 0;
         }
         return type == NumericType.DATE
-                ? dateFormat.parseMillis(text, false, ZoneOffset.UTC)
+                ? dateMath.evaluateMillis(text, false)
                 : type.parseNumber(text, RoundingMode.UNNECESSARY);
     }
 
-    /** Reads a bound of a range.  */
+    /** Reads a bound of a range. */
     double parseBound(JsonObjectReader range, String key, double defaultValue) {
         JsonNode bound = range.findNode(key);
         return bound != null && bound.isString() && isFormatted()
                 ? (double) parseValue(bound.asString())
                 : range.getDouble(key, defaultValue);
+    }
+
+    /** Rounds {@code bound} as a value of the field is rounded when it is indexed. */
+    double roundBound(double bound) {
+        return type == NumericType.FLOAT ? (double) (float) bound : bound;
     }
 
     private boolean isFormatted() {
@@ -80,7 +84,7 @@ record NumericValues(
 
     String formatValue(double value) {
         return switch (type) {
-            case DATE -> dateFormat.formatMillis((long) value);
+            case DATE -> dateMath.format().formatMillis((long) value);
             case BOOLEAN -> Boolean.toString(value != 0);
             default -> Double.toString(value);
         };

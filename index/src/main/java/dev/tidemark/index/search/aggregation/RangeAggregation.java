@@ -41,7 +41,8 @@ final class RangeAggregation extends BucketAggregation {
         ranges.sort(Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to));
         highestEnds = new double[ranges.size()];
         for (int i = 0; i < highestEnds.length; i++) {
-            highestEnds[i] = Math.max(ranges.get(i).to(), i == 0 ? Double.NEGATIVE_INFINITY : highestEnds[i - 1]);
+            highestEnds[i] = Math.max(
+                    input.roundBound(ranges.get(i).to()), i == 0 ? Double.NEGATIVE_INFINITY : highestEnds[i - 1]);
         }
     }
 
@@ -65,11 +66,13 @@ final class RangeAggregation extends BucketAggregation {
             // Values and range starts both ascend, so one pass finds the lowest value at or above each start.
             for (int i = firstIndex; i < ranges.size() && valueIndex < valueCount; i++) {
                 while (valueIndex < valueCount
-                        && reader.getDouble(valueIndex) < ranges.get(i).from()) {
+                        && reader.getDouble(valueIndex)
+                                < input.roundBound(ranges.get(i).from())) {
                     valueIndex++;
                 }
                 if (valueIndex < valueCount
-                        && reader.getDouble(valueIndex) < ranges.get(i).to()) {
+                        && reader.getDouble(valueIndex)
+                                < input.roundBound(ranges.get(i).to())) {
                     collector.collectDocument(docId, getOrCreateBucket(accumulator, (long) i, budget));
                 }
             }

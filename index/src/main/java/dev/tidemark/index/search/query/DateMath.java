@@ -12,11 +12,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Evaluates the dates of a query, such as {@code now-1d/d} and {@code 2026-01-31||+1M}. */
-record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
+public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
     private static final Pattern OPERATION = Pattern.compile("(?:/|([+-])(\\d{0,9}))([yMwdhHms])");
 
     /** Returns the first millisecond that {@code text} denotes, or the last one if {@code roundUp} is set. */
-    long evaluateMillis(String text, boolean roundUp) {
+    public long evaluateMillis(String text, boolean roundUp) {
         try {
             int separator = text.indexOf("||");
             if (text.startsWith("now")) {
