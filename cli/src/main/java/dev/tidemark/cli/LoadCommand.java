@@ -9,6 +9,7 @@ import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.load.DocumentReader;
 import dev.tidemark.rig.load.DocumentReader.Document;
 import dev.tidemark.rig.load.DocumentUpload;
+import dev.tidemark.rig.load.DocumentUpload.Versioning;
 import dev.tidemark.rig.load.InputFile;
 import dev.tidemark.rig.load.InputOptions;
 import dev.tidemark.rig.load.Row;
@@ -61,6 +62,9 @@ final class LoadCommand implements Callable<Integer> {
     @Nullable
     Integer shardCount;
 
+    @Option(names = "--overwrite", description = "Replaces documents of any version, and raises their versions by one.")
+    boolean overwrite;
+
     @Option(names = "--dry-run", description = "Prints the documents as NDJSON, and writes nothing.")
     boolean dryRun;
 
@@ -81,6 +85,9 @@ final class LoadCommand implements Callable<Integer> {
             boolean indexExists = existing.status() != 404;
             JsonNode mappings = indexExists ? getExistingMappings(existing) : chooseMappings(file, display);
             DocumentReader reader = new DocumentReader(file, mappings, display::printMessage);
+            if (overwrite && reader.hasVersionField()) {
+                throw new IllegalArgumentException("--overwrite cannot be combined with a version field");
+            }
             Consumer<Row.Rejected> rejectionPrinter =
                     row -> display.printMessage(path + ": line " + row.lineNumber() + " rejected: " + row.reason());
             if (!dryRun && !indexExists) {
@@ -100,19 +107,22 @@ final class LoadCommand implements Callable<Integer> {
 
     private JsonNode getExistingMappings(RestResponse response) throws IOException {
         JsonNode mappings = response.requireJson().path(indexName).path("mappings");
-        if (mappingsFile != null || shardCount != null) {
-            throw new IllegalArgumentException(
-                    "index [" + indexName + "] exists; omit --mappings and --shards, or change them with 'rebuild'");
+        if (mappingsFile != null || shardCount != null || inputOptions.hasFieldTypes()) {
+            throw new IllegalArgumentException("index [" + indexName
+                    + "] exists; omit --mappings, --type and --shards, or change them with 'rebuild'");
         }
         return mappings;
     }
 
     private JsonNode chooseMappings(InputFile file, LiveDisplay display) throws IOException {
+        if (mappingsFile != null && inputOptions.hasFieldTypes()) {
+            throw new IllegalArgumentException("--type cannot be combined with --mappings");
+        }
         if (mappingsFile != null) {
             return JsonFiles.readObject(mappingsFile);
         }
-        ObjectNode mappings = DocumentReader.proposeMappings(file);
-        display.printMessage("proposed mappings (--mappings FILE sets others): " + mappings);
+        ObjectNode mappings = DocumentReader.proposeMappings(file, display::printMessage);
+        display.printMessage("proposed mappings (--type or --mappings sets others): " + mappings);
         return mappings;
     }
 
@@ -143,7 +153,10 @@ final class LoadCommand implements Callable<Integer> {
             LiveDisplay display,
             Consumer<Row.Rejected> rejectionPrinter)
             throws IOException {
-        DocumentUpload upload = new DocumentUpload(new BulkWriter(target, RETRY_TIMEOUT), indexName, rejectionPrinter);
+        Versioning versioning =
+                overwrite ? Versioning.OVERWRITE : reader.hasVersionField() ? Versioning.EXTERNAL : Versioning.INITIAL;
+        DocumentUpload upload =
+                new DocumentUpload(new BulkWriter(target, RETRY_TIMEOUT), indexName, versioning, rejectionPrinter);
         long startNanos = System.nanoTime();
         try {
             upload.uploadAll(
@@ -159,10 +172,13 @@ final class LoadCommand implements Callable<Integer> {
     }
 
     private static String formatTotals(DocumentUpload.Totals totals, long startNanos) {
-        return "%,d saved (%,d replaced the same id), %,d rejected, %,.0f/s"
+        return "%,d saved (%,d replaced the same id), %s%,d rejected, %,.0f/s"
                 .formatted(
                         totals.savedCount(),
                         totals.replacedCount(),
+                        totals.outdatedCount() == 0
+                                ? ""
+                                : "%,d older than the stored version, ".formatted(totals.outdatedCount()),
                         totals.rejectedCount(),
                         totals.savedCount() * 1e9 / (System.nanoTime() - startNanos));
     }

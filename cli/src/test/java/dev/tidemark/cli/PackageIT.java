@@ -106,8 +106,26 @@ class PackageIT {
                                     .path("count")
                                     .asInt()
                             == 1);
+            environment.put("TIDEMARK_API_KEY", readKey("admin"));
+            checkLoadKeepsExternalVersions(gateway, url);
         }
         assertThat(Files.readString(directory.resolve("east-2.log"))).doesNotContain(readKey("read"), readKey("admin"));
+    }
+
+    private void checkLoadKeepsExternalVersions(RestTarget gateway, String url) throws Exception {
+        String path = "/items/_doc/a?version_type=external&version=";
+        Map<String, String> source = Map.of("title", "new table");
+        gateway.execute(RestRequest.create("PUT", path + 100, source)).requireJson();
+        Files.writeString(directory.resolve("old.csv"), "id,title,revision\na,old table,99\nb,old chair,7\n");
+
+        assertThat(runCommand(1, LAUNCHER, "load", "--url=" + url, "--index=items", "old.csv"))
+                .contains("line 2 rejected", "--version-field", "1 saved (0 replaced");
+        assertThat(runCommand(
+                        0, LAUNCHER, "load", "--url=" + url, "--index=items", "--version-field=revision", "old.csv"))
+                .contains("1 saved (1 replaced", "1 older than the stored version");
+        assertThat(gateway.execute(RestRequest.create("PUT", path + 101, source))
+                        .status())
+                .isEqualTo(200);
     }
 
     private void copyFiles(String node, String... paths) throws IOException {

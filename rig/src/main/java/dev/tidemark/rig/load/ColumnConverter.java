@@ -1,34 +1,40 @@
 package dev.tidemark.rig.load;
 
-import dev.tidemark.rig.load.Spellings.Spelling;
+import dev.tidemark.rig.load.ValueFormats.ValueFormat;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.LongNode;
 
 /**
- * Converts the cells of one CSV column to a field's type. It never guesses: a cell that the remaining spellings read
+ * Converts the values of one CSV column or JSON field to the field's type. It never guesses: a cell that the remaining formats read
  * differently is an error. Immutable.
  *
- * @param ambiguityOption the option that chooses between the spellings
+ * @param ambiguityOption the option that chooses between the formats
  */
-record ColumnConverter(String type, List<Spelling> spellings, String ambiguityOption) {
-    private static final Set<String> MISSING_VALUES = Set.of("na", "n/a", "#n/a", "null", "none", "nan", "-", "\\n");
+record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityOption) {
+    private static final Set<String> MISSING_VALUES =
+            Set.of("", "na", "n/a", "#n/a", "null", "none", "nan", "-", "\\n");
+    private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
+    private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d{2}-\\d{2}(T\\d{2}:[\\d:.+Z-]+)?");
 
     /** Returns nothing for a type whose cells are sent as they are. */
     static Optional<ColumnConverter> create(String type, InputOptions options) {
         return Optional.ofNullable(
                 switch (type) {
-                    case "long", "integer", "double", "float" ->
+                    case "long", "integer", "short", "byte", "double", "float" ->
                         new ColumnConverter(
-                                type, Spellings.listNumberSpellings(options), "--decimal-separator point or comma");
+                                type, ValueFormats.listNumberFormats(options), "--decimal-separator point or comma");
                     case "date" ->
-                        new ColumnConverter(type, Spellings.listDateSpellings(options), "--date-order dmy or mdy");
-                    case "boolean" -> new ColumnConverter(type, List.of(Spellings::parseBoolean), "");
+                        new ColumnConverter(type, ValueFormats.listDateFormats(options), "--date-order dmy or mdy");
+                    case "boolean" -> new ColumnConverter(type, List.of(ValueFormats::parseBoolean), "");
                     default -> null;
                 });
     }
@@ -37,11 +43,42 @@ record ColumnConverter(String type, List<Spelling> spellings, String ambiguityOp
         return MISSING_VALUES.contains(text.toLowerCase(Locale.ROOT));
     }
 
-    /** Keeps the spellings that read the most of {@code cells}. */
+    static boolean isPlainNumber(String text) {
+        return PLAIN_NUMBER.matcher(text).matches();
+    }
+
+    static boolean isLong(JsonNode number) {
+        return !hasFraction(number) && number.canConvertToLong();
+    }
+
+    private static boolean hasFraction(JsonNode number) {
+        return number.decimalValue().stripTrailingZeros().scale() > 0;
+    }
+
+    /** Returns whether {@code number} is a 64-bit integer that no double equals. */
+    static boolean isRoundedByDouble(JsonNode number) {
+        return isLong(number) && new BigDecimal(number.doubleValue()).compareTo(number.decimalValue()) != 0;
+    }
+
+    boolean canRead(JsonNode value) {
+        return value.isString() && !listReadings(value.asString()).isEmpty();
+    }
+
+    /** Strings that are all in JSON's number syntax have a decimal point, unless an option says otherwise. */
+    ColumnConverter narrowToJsonStrings(List<String> texts) {
+        return !type.equals("date") && texts.stream().allMatch(ColumnConverter::isPlainNumber)
+                ? new ColumnConverter(
+                        type,
+                        List.of(text -> isPlainNumber(text) ? formats.getFirst().parseValue(text) : Optional.empty()),
+                        ambiguityOption)
+                : narrowTo(texts);
+    }
+
+    /** Keeps the formats that read the most of {@code cells}. */
     ColumnConverter narrowTo(List<String> cells) {
-        List<Long> counts = spellings.stream()
-                .map(spelling -> cells.stream()
-                        .filter(cell -> spelling.parseValue(cell).isPresent())
+        List<Long> counts = formats.stream()
+                .map(format -> cells.stream()
+                        .filter(cell -> format.parseValue(cell).isPresent())
                         .count())
                 .toList();
         long maxCount = Collections.max(counts);
@@ -49,15 +86,15 @@ record ColumnConverter(String type, List<Spelling> spellings, String ambiguityOp
                 type,
                 IntStream.range(0, counts.size())
                         .filter(index -> counts.get(index) == maxCount)
-                        .mapToObj(spellings::get)
+                        .mapToObj(formats::get)
                         .toList(),
                 ambiguityOption);
     }
 
     /** Returns the distinct values that {@code text} may mean. */
     List<JsonNode> listReadings(String text) {
-        return spellings.stream()
-                .flatMap(spelling -> spelling.parseValue(text).stream())
+        return formats.stream()
+                .flatMap(format -> format.parseValue(text).stream())
                 .distinct()
                 .toList();
     }
@@ -82,14 +119,38 @@ record ColumnConverter(String type, List<Spelling> spellings, String ambiguityOp
             return LongNode.valueOf(Long.parseLong(text));
         }
         if (readings.isEmpty()) {
-            throw new IllegalArgumentException("[" + text + "] is not a " + type + " as this column spells it"
+            throw new IllegalArgumentException("[" + text + "] is not a " + type + " in this field's format"
                     + (type.equals("date") ? "; see --date-format" : ""));
         }
-        if ((type.equals("long") || type.equals("integer"))
-                && readings.getFirst().decimalValue().scale() > 0) {
-            throw new IllegalArgumentException(
-                    "[" + text + "] has a fraction, but the field's type is " + type + "; map it as double");
-        }
+        checkPrecision(readings.getFirst());
         return readings.getFirst();
+    }
+
+    /** Converts only strings that the server cannot parse. The server judges a value that no format reads. */
+    JsonNode convertJsonValue(JsonNode value) {
+        if (!value.isString()) {
+            checkPrecision(value);
+            return value;
+        }
+        String text = value.asString();
+        if (ISO_DATE.matcher(text).matches() || !canRead(value)) {
+            return value;
+        }
+        JsonNode converted = convertCell(text);
+        boolean isEquivalent = converted.isNumber()
+                ? isPlainNumber(text) && new BigDecimal(text).compareTo(converted.decimalValue()) == 0
+                : text.equals(converted.asString());
+        return isEquivalent ? value : converted;
+    }
+
+    private void checkPrecision(JsonNode value) {
+        if (value.isNumber() && INTEGER_TYPES.contains(type) && hasFraction(value)) {
+            throw new IllegalArgumentException(
+                    "[" + value + "] has a fraction, but the field's type is " + type + "; map it as double");
+        }
+        if (value.isNumber() && type.equals("double") && isRoundedByDouble(value)) {
+            throw new IllegalArgumentException(
+                    "[" + value + "] has more digits than the type double holds; map it as long or keyword");
+        }
     }
 }

@@ -3,33 +3,30 @@ package dev.tidemark.rig.load;
 import dev.tidemark.core.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.Reader;
 import java.io.StringReader;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads delimited text into objects of strings. Blank cells, blank rows and repeated headers are left out. */
 final class CsvRowReader implements RowReader {
     private static final int SAMPLED_RECORD_COUNT = 200;
+    private static final Pattern TOTAL_LABEL = Pattern.compile(
+            "(?iu)((grand |sub-?)?totals?|sum|summe|gesamt(summe|ergebnis)?|totaa?le?|total général|合计|合計|总计) ?:?");
+    private static final Pattern WORD = Pattern.compile("\\p{L}{2}");
 
     /** The most frequent number of columns in the first records, and how many records have it. */
     private record Shape(String delimiter, int columnCount, int recordCount) {}
 
-    private final CSVParser parser;
-    private final Iterator<CSVRecord> records;
+    private final RecordReader records;
     private final List<String> headerCells;
     private final List<String> columnNames = new ArrayList<>();
     private long lineNumber;
@@ -44,8 +41,7 @@ final class CsvRowReader implements RowReader {
                                 .thenComparingInt(Shape::recordCount)
                                 .thenComparingInt(Shape::columnCount))
                         .orElseThrow();
-        parser = createParser(input, shape.delimiter());
-        records = parser.iterator();
+        records = RecordReader.create(input, shape.delimiter());
         headerCells = options.columnNames.isEmpty() ? readHeader(shape.columnCount(), log) : options.columnNames;
         for (String cell : headerCells) {
             String name = cell.isEmpty() ? "column_" + (columnNames.size() + 1) : cell;
@@ -56,23 +52,17 @@ final class CsvRowReader implements RowReader {
         }
     }
 
-    private static CSVParser createParser(Reader input, String delimiter) throws IOException {
-        return CSVFormat.RFC4180
-                .builder()
-                .setDelimiter(delimiter)
-                .setIgnoreSurroundingSpaces(true)
-                .get()
-                .parse(input);
-    }
-
     private static Shape measureShape(String prefix, String delimiter) {
         Map<Integer, Integer> recordCounts = new HashMap<>();
-        try (CSVParser sample = createParser(new StringReader(prefix), delimiter)) {
-            sample.stream()
-                    .filter(record -> record.stream().anyMatch(cell -> !cell.isBlank()))
-                    .limit(SAMPLED_RECORD_COUNT)
-                    .forEach(record -> recordCounts.merge(record.size(), 1, Integer::sum));
-        } catch (IOException | UncheckedIOException e) {
+        try {
+            RecordReader sample = RecordReader.create(new BufferedReader(new StringReader(prefix)), delimiter);
+            for (int index = 0; index < SAMPLED_RECORD_COUNT; index++) {
+                List<String> cells = sample.readRecord();
+                if (cells != null && cells.stream().anyMatch(cell -> !cell.isBlank())) {
+                    recordCounts.merge(cells.size(), 1, Integer::sum);
+                }
+            }
+        } catch (IOException e) {
             // The delimiter is wrong, or the prefix ends inside quotes. The records before that still count.
         }
         return recordCounts.entrySet().stream()
@@ -110,6 +100,9 @@ final class CsvRowReader implements RowReader {
         if (cells == null) {
             return null;
         }
+        if (isTotalsRow(cells)) {
+            return new Row.Rejected(lineNumber, "expected a document, got a row of totals: " + cells);
+        }
         int sharedCount = Math.min(cells.size(), headerCells.size());
         if (Stream.of(cells, headerCells)
                 .flatMap(list -> list.stream().skip(sharedCount))
@@ -125,24 +118,31 @@ final class CsvRowReader implements RowReader {
         return new Row.Parsed(lineNumber, fields);
     }
 
+    /** Returns whether the first filled cell is a label such as "Total", and no other cell has a word. */
+    private static boolean isTotalsRow(List<String> cells) {
+        List<String> filledCells =
+                cells.stream().filter(cell -> !cell.isEmpty()).toList();
+        return TOTAL_LABEL.matcher(filledCells.getFirst()).matches()
+                && filledCells.stream().skip(1).noneMatch(WORD.asPredicate());
+    }
+
     /** Returns the next record that is not blank. */
     private @Nullable List<String> readCells() throws IOException {
         try {
             while (true) {
-                lineNumber = parser.getCurrentLineNumber() + 1;
-                if (!records.hasNext()) {
+                lineNumber = records.getReadLineCount() + 1;
+                List<String> record = records.readRecord();
+                if (record == null) {
                     return null;
                 }
                 List<String> cells =
-                        records.next().stream().map(CsvRowReader::normalizeCell).toList();
+                        record.stream().map(CsvRowReader::normalizeCell).toList();
                 if (cells.stream().anyMatch(cell -> !cell.isEmpty())) {
                     return cells;
                 }
             }
-        } catch (UncheckedIOException e) {
-            throw e.getCause() instanceof CSVException cause
-                    ? new IOException("line " + lineNumber + ": a quoted cell is malformed: " + cause.getMessage(), e)
-                    : e.getCause();
+        } catch (CSVException e) {
+            throw new IOException("line " + lineNumber + ": a quoted cell is malformed: " + e.getMessage(), e);
         }
     }
 

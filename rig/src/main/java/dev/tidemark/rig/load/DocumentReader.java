@@ -1,10 +1,7 @@
 package dev.tidemark.rig.load;
 
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -16,85 +13,64 @@ import tools.jackson.databind.node.ObjectNode;
 /** Turns the rows of a file into documents that fit given mappings. Not thread-safe. */
 public final class DocumentReader {
     private static final String METADATA_ID_FIELD = "_id";
+    private static final String METADATA_VERSION_FIELD = "_version";
+    static final Set<String> METADATA_FIELDS = Set.of(METADATA_ID_FIELD, METADATA_VERSION_FIELD);
 
-    public record Document(long lineNumber, String id, ObjectNode source) {}
+    /** {@code version} is 1 if the file has no version field. */
+    public record Document(long lineNumber, String id, long version, ObjectNode source) {}
 
     private final InputFile file;
-    private final Map<String, ColumnConverter> convertersByColumn = new HashMap<>();
+    private final SourceConverter converter;
     private final @Nullable String idField;
+    private final @Nullable String versionField;
     /** Generated ids are made here, not by the server, so that repeating a write cannot duplicate its document. */
     private final String generatedIdPrefix =
             Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), 36) + "-";
 
     private long rowCount;
 
-    /** Fails, before anything is written, if the first rows leave the spelling of a column ambiguous. */
+    /** Fails, before anything is written, if the first rows leave the format of a field ambiguous. */
     public DocumentReader(InputFile file, JsonNode mappings, Consumer<String> log) throws IOException {
         this.file = file;
-        List<Row.Parsed> sample = file.getSample();
         Set<String> fieldNames = new LinkedHashSet<>();
-        sample.forEach(row -> fieldNames.addAll(row.fields().propertyNames()));
-        String requestedIdField = file.getOptions().idField;
-        if (requestedIdField != null && !fieldNames.contains(requestedIdField)) {
-            throw new IOException(file.getPath() + " has no field [" + requestedIdField
-                    + "] for --id-field; its fields are " + fieldNames);
-        }
-        idField = requestedIdField != null
-                ? requestedIdField
-                : findIdField(fieldNames).orElse(null);
+        file.getSample().forEach(row -> fieldNames.addAll(row.fields().propertyNames()));
+        idField = findRequestedField(fieldNames, "--id-field", file.getOptions().idField)
+                .or(() -> findIdField(fieldNames))
+                .orElse(null);
+        versionField = findRequestedField(fieldNames, "--version-field", file.getOptions().versionField)
+                .orElse(fieldNames.contains(METADATA_VERSION_FIELD) ? METADATA_VERSION_FIELD : null);
         log.accept(
                 idField == null
                         ? "generating document ids; --id-field takes them from a field"
                         : "taking document ids from [" + idField + "]");
-        fieldNames.remove(METADATA_ID_FIELD);
-        for (String name : fieldNames) {
-            JsonNode mapping = findMapping(mappings, name);
-            if (mapping.isMissingNode()) {
-                log.accept("field [" + name + "] is not in the mappings: it is stored, but cannot be searched");
-            } else if (file.isCsv() && !mapping.has("format")) {
-                Optional<ColumnConverter> converter =
-                        ColumnConverter.create(mapping.path("type").asString(""), file.getOptions());
-                if (converter.isPresent()) {
-                    convertersByColumn.put(name, narrowConverter(converter.get(), name, sample));
-                }
-            }
+        if (versionField != null) {
+            log.accept("taking external versions from [" + versionField + "]");
         }
+        converter = new SourceConverter(file, mappings, log);
     }
 
-    public static ObjectNode proposeMappings(InputFile file) {
-        ObjectNode mappings = new MappingProposal(file.getOptions(), file.isCsv())
-                .proposeObject(file.getSample().stream().map(Row.Parsed::fields).toList());
-        mappings.withObjectProperty("properties").remove(METADATA_ID_FIELD);
-        return mappings;
+    /** Fails if the first rows leave the type of a field ambiguous. */
+    public static ObjectNode proposeMappings(InputFile file, Consumer<String> log) throws IOException {
+        return new MappingProposal(file, log).proposeMappings();
+    }
+
+    public boolean hasVersionField() {
+        return versionField != null;
+    }
+
+    private Optional<String> findRequestedField(Set<String> fieldNames, String option, @Nullable String name)
+            throws IOException {
+        if (name != null && !fieldNames.contains(name)) {
+            throw new IOException(
+                    file.getPath() + " has no field [" + name + "] for " + option + "; its fields are " + fieldNames);
+        }
+        return Optional.ofNullable(name);
     }
 
     private static Optional<String> findIdField(Set<String> fieldNames) {
         return fieldNames.contains(METADATA_ID_FIELD)
                 ? Optional.of(METADATA_ID_FIELD)
                 : fieldNames.stream().filter("id"::equalsIgnoreCase).findFirst();
-    }
-
-    private static JsonNode findMapping(JsonNode mappings, String name) {
-        JsonNode properties = mappings.path("properties");
-        int dotIndex = name.indexOf('.');
-        return properties.has(name) || dotIndex < 0
-                ? properties.path(name)
-                : findMapping(properties.path(name.substring(0, dotIndex)), name.substring(dotIndex + 1));
-    }
-
-    private ColumnConverter narrowConverter(ColumnConverter converter, String name, List<Row.Parsed> sample)
-            throws IOException {
-        ColumnConverter narrowed = converter.narrowTo(
-                sample.stream().map(row -> row.fields().path(name).asString("")).toList());
-        for (Row.Parsed row : sample) {
-            Optional<String> ambiguity =
-                    narrowed.findAmbiguity(row.fields().path(name).asString(""));
-            if (ambiguity.isPresent()) {
-                throw new IOException(
-                        file.getPath() + ": line " + row.lineNumber() + ": column [" + name + "]: " + ambiguity.get());
-            }
-        }
-        return narrowed;
     }
 
     /** Returns the next document, or null at the end. Rows that yield none go to {@code rejectionConsumer}. */
@@ -105,8 +81,7 @@ public final class DocumentReader {
                 case Row.Rejected rejected -> rejectionConsumer.accept(rejected);
                 case Row.Parsed parsed -> {
                     try {
-                        return new Document(
-                                parsed.lineNumber(), getId(parsed.fields()), convertFields(parsed.fields()));
+                        return convertRow(parsed);
                     } catch (IllegalArgumentException e) {
                         rejectionConsumer.accept(new Row.Rejected(parsed.lineNumber(), String.valueOf(e.getMessage())));
                     }
@@ -128,20 +103,23 @@ public final class DocumentReader {
         return id.asString();
     }
 
-    private ObjectNode convertFields(ObjectNode fields) {
-        fields.remove(METADATA_ID_FIELD);
-        convertersByColumn.forEach((name, converter) -> {
-            try {
-                if (fields.has(name)
-                        && ColumnConverter.isMissingValue(fields.get(name).asString())) {
-                    fields.remove(name);
-                } else if (fields.has(name)) {
-                    fields.set(name, converter.convertCell(fields.get(name).asString()));
-                }
-            } catch (IllegalArgumentException e) {
-                throw new IllegalArgumentException("column [" + name + "]: " + e.getMessage(), e);
-            }
-        });
-        return fields;
+    private long getVersion(ObjectNode fields) {
+        if (versionField == null) {
+            return 1;
+        }
+        String text = fields.path(versionField).asString("");
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(
+                    "the version field [" + versionField + "] must be a 64-bit integer, got [" + text + "]", e);
+        }
+    }
+
+    private Document convertRow(Row.Parsed row) {
+        ObjectNode source = row.fields();
+        Document document = new Document(row.lineNumber(), getId(source), getVersion(source), source);
+        converter.convertSource(source.remove(METADATA_FIELDS));
+        return document;
     }
 }

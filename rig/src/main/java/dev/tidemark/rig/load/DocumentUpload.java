@@ -19,17 +19,27 @@ import java.util.stream.Stream;
 
 /**
  * Sends documents in concurrent bulks. An id always uses the same lane, a lane sends one bulk at a time, and a bulk
- * holds an id once. Of several rows with one id the last therefore wins, also when items are retried.
+ * holds an id once. Of several rows with one id and version the last therefore wins, also when items are retried.
  */
 public final class DocumentUpload {
     private static final int LANE_COUNT = 8;
     private static final int MAX_BULK_DOCUMENTS = 1_000;
     private static final int MAX_BULK_BYTES = 2 << 20;
 
-    /** {@code replacedCount} of the saved rows replaced a document or an earlier row with the same id. */
-    public record Totals(long savedCount, long replacedCount, long rejectedCount) {}
+    /** How a row competes with a stored document of the same id. */
+    public enum Versioning {
+        /** Rows have version 1. They raise no stored version, and are rejected if the document has a higher one. */
+        INITIAL,
+        /** Rows have external versions. A row below the stored version is outdated, which is not an error. */
+        EXTERNAL,
+        /** Rows replace any document, and raise its version by one. */
+        OVERWRITE
+    }
 
-    private record Item(long lineNumber, String id, byte[] source) {}
+    /** {@code replacedCount} of the saved rows replaced a document or an earlier row with the same id. */
+    public record Totals(long savedCount, long replacedCount, long outdatedCount, long rejectedCount) {}
+
+    private record Item(long lineNumber, String id, long version, byte[] source) {}
 
     private static final class Lane {
         /** An empty bulk ends the lane. */
@@ -59,16 +69,20 @@ public final class DocumentUpload {
 
     private final BulkWriter writer;
     private final String bulkPath;
+    private final Versioning versioning;
     private final Consumer<Row.Rejected> rejectionConsumer;
     private final List<Lane> lanes =
             Stream.generate(Lane::new).limit(LANE_COUNT).toList();
     private final LongAdder savedCount = new LongAdder();
     private final LongAdder replacedCount = new LongAdder();
+    private final LongAdder outdatedCount = new LongAdder();
     private final LongAdder rejectedCount = new LongAdder();
 
     /** {@code rejectionConsumer} is called from several threads. */
-    public DocumentUpload(BulkWriter writer, String indexName, Consumer<Row.Rejected> rejectionConsumer) {
+    public DocumentUpload(
+            BulkWriter writer, String indexName, Versioning versioning, Consumer<Row.Rejected> rejectionConsumer) {
         this.writer = writer;
+        this.versioning = versioning;
         this.bulkPath = "/" + RestRequest.encodeSegment(indexName) + "/_bulk";
         this.rejectionConsumer = rejectionConsumer;
     }
@@ -89,7 +103,7 @@ public final class DocumentUpload {
     }
 
     public Totals getTotals() {
-        return new Totals(savedCount.sum(), replacedCount.sum(), rejectedCount.sum());
+        return new Totals(savedCount.sum(), replacedCount.sum(), outdatedCount.sum(), rejectedCount.sum());
     }
 
     private void distributeDocuments(DocumentReader reader) throws IOException, InterruptedException {
@@ -98,7 +112,10 @@ public final class DocumentUpload {
                 document = reader.readDocument(this::rejectRow)) {
             lanes.get(Math.floorMod(document.id().hashCode(), LANE_COUNT))
                     .addItem(new Item(
-                            document.lineNumber(), document.id(), Json.MAPPER.writeValueAsBytes(document.source())));
+                            document.lineNumber(),
+                            document.id(),
+                            document.version(),
+                            Json.MAPPER.writeValueAsBytes(document.source())));
         }
         for (Lane lane : lanes) {
             lane.flushItems();
@@ -111,7 +128,10 @@ public final class DocumentUpload {
     private RestRequest encodeBulk(List<Item> items) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
         for (Item item : items) {
-            lines.writeBytes(Json.MAPPER.writeValueAsBytes(Map.of("index", Map.of("_id", item.id()))));
+            Map<String, Object> action = versioning == Versioning.OVERWRITE
+                    ? Map.of("_id", item.id())
+                    : Map.of("_id", item.id(), "version", item.version(), "version_type", "external_gte");
+            lines.writeBytes(Json.MAPPER.writeValueAsBytes(Map.of("index", action)));
             lines.write('\n');
             lines.writeBytes(item.source());
             lines.write('\n');
@@ -122,7 +142,14 @@ public final class DocumentUpload {
     private void countResult(Item item, WriteResult result, boolean maybeRepeated) throws IOException {
         if (result.isSaved()) {
             savedCount.increment();
-            replacedCount.add(result.version() > 1 && !maybeRepeated ? 1 : 0);
+            replacedCount.add(result.status() == 200 && !maybeRepeated ? 1 : 0);
+        } else if (result.status() == 409 && versioning == Versioning.EXTERNAL) {
+            outdatedCount.increment();
+        } else if (result.status() == 409 && versioning == Versioning.INITIAL) {
+            rejectRow(new Row.Rejected(
+                    item.lineNumber(),
+                    "document [" + item.id() + "] has a version above 1 and may be newer than this row; pass"
+                            + " --version-field NAME, or --overwrite if no writer uses external versions"));
         } else if (List.of(400, 409, 410, 413).contains(result.status())) {
             rejectRow(new Row.Rejected(item.lineNumber(), result.error()));
         } else {

@@ -3,7 +3,9 @@ package dev.tidemark.rig.load;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,6 +28,19 @@ public final class InputOptions {
     @Nullable
     String idField;
 
+    @Option(
+            names = "--version-field",
+            paramLabel = "NAME",
+            description = "The field that holds the document's external version (default: _version, else version 1).")
+    @Nullable
+    String versionField;
+
+    @Option(
+            names = "--type",
+            paramLabel = "FIELD=TYPE",
+            description = "Sets one field's type in the proposed mappings, such as size=keyword. Repeatable.")
+    Map<String, String> typesByPath = new LinkedHashMap<>();
+
     @Option(names = "--encoding", paramLabel = "NAME", description = "Such as windows-1252 or UTF-16 (default: UTF-8).")
     Charset encoding = StandardCharsets.UTF_8;
 
@@ -46,21 +61,25 @@ public final class InputOptions {
     @Option(
             names = "--decimal-separator",
             paramLabel = "point|comma",
-            description = "Of CSV numbers (default: detected per column).")
+            description = "Of numbers in text (default: detected per column).")
     @Nullable
     DecimalSeparator decimalSeparator;
 
     @Option(
             names = "--date-order",
             paramLabel = "dmy|mdy",
-            description = "Of CSV dates such as 01/02/2024 (default: detected per column).")
+            description = "Of dates such as 01/02/2024 (default: detected per column).")
     @Nullable
     DateOrder dateOrder;
 
     @Option(
             names = "--date-format",
             paramLabel = "PATTERN",
-            description = "A further spelling of CSV dates, as a java.time pattern such as dd.MM.yy.")
+            description = "A further format of dates, as a java.time pattern such as dd.MM.yy.")
     @Nullable
     String dateFormat;
+
+    public boolean hasFieldTypes() {
+        return !typesByPath.isEmpty();
+    }
 }

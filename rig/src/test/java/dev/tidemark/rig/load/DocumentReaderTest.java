@@ -33,6 +33,7 @@ class DocumentReaderTest {
     Path directory;
 
     private final InputOptions options = new InputOptions();
+    private final List<String> messages = new ArrayList<>();
     private JsonNode mappings;
 
     @ParameterizedTest
@@ -46,7 +47,7 @@ class DocumentReaderTest {
                 "\uFEFF" + FIRST + "\r\n\r\n" + SECOND,
                 " [" + FIRST + ",\n" + SECOND + "]\n"
             })
-    void readsEverySpellingAsTheSameDocuments(String content) throws IOException {
+    void readsEveryFormatAsTheSameDocuments(String content) throws IOException {
         assertThat(readAll(content.getBytes(UTF_8))).containsExactly(FIRST, SECOND);
         assertThat(mappings.findValuesAsString("type")).containsExactly("long", "text", "keyword", "double", "date");
     }
@@ -78,6 +79,9 @@ class DocumentReaderTest {
                 "2024-01-02 13:04:05 -0500 | 2024-01-02T18:04:05Z",
                 "1/13/2024 1:04:05 PM | 2024-01-13T13:04:05Z",
                 "2 January 2024 | 2024-01-02",
+                "Fri Sep 21 2018 04:12:06 GMT+0200 (Central European Summer Time) | 2018-09-21T02:12:06Z",
+                "Fri, 21 Sep 2018 04:12:06 GMT | 2018-09-21T04:12:06Z",
+                "Fri Sep 21 04:12:06 +0100 2018 | 2018-09-21T03:12:06Z",
                 "00501 | 00501"
             })
     void convertsCell(String cell, String expected) throws IOException {
@@ -97,12 +101,14 @@ class DocumentReaderTest {
 
     @Test
     void rejectsBadRowsWithTheirLineNumbers() throws IOException {
+        options.typesByPath.put("price", "long");
         String csv = "id,text,price\n1,\"two\nlines\",5\n\n2,a,free\n3,a,1,extra\n,a,1\n5,a,N/A\n6,a,2\n7,a,3\n";
         assertThat(readAll(csv.getBytes(UTF_8)).stream().filter(line -> !line.startsWith("{")))
                 .containsExactly(
-                        "5: column [price]: [free] is not a long as this column spells it",
+                        "5: field [price]: [free] is not a long in this field's format",
                         "6: expected 3 columns, got 4",
                         "7: the id field [id] is empty, or neither a string nor a number");
+        options.typesByPath.clear();
         assertThat(readAll("{\"a\":1}\n\n{\"a\":\n[]\n{\"a\":1.10}".getBytes(UTF_8)))
                 .map(line -> line.startsWith("{") ? line : line.substring(0, 2))
                 .containsExactly("{\"a\":1}", "3:", "4:", "{\"a\":1.10}");
@@ -124,12 +130,103 @@ class DocumentReaderTest {
         assertThatThrownBy(() -> readAll(content.getBytes(UTF_8))).hasMessageContainingAll("input", expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"12,305,417 | 12305417", "38,40 | 38.4", "12 305 | 12305", "10.200.113 | 10200113"})
+    void stopsAtANumberThatMayBeAList(String cell, String number) throws IOException {
+        String csv = "a,b\nx,\"" + cell + "\"\ny,7\n";
+        assertThatThrownBy(() -> readAll(csv)).hasMessageContainingAll("line 2", cell, "--type b=keyword");
+        options.typesByPath.put("b", "keyword");
+        assertThat(readAll(csv)).startsWith("{\"a\":\"x\",\"b\":\"" + cell + "\"}");
+        options.typesByPath.put("b", "double");
+        assertThat(readAll(csv)).startsWith("{\"a\":\"x\",\"b\":" + number + "}");
+    }
+
+    @Test
+    void proposesDoubleForIntegersOtherThanIds() throws IOException {
+        assertThat(readAll("{\"price\":20}\n".repeat(10_000)
+                        + "{\"price\":19.99,\"late\":1}\n{\"price\":9007199254740993}"))
+                .endsWith(
+                        "{\"price\":19.99,\"late\":1}",
+                        "10002: field [price]: [9007199254740993] has more digits than the type double holds; map it as long or keyword");
+        assertThat(mappings.findValuesAsString("type")).containsExactly("double");
+        assertThat(messages).anyMatch(message -> message.contains("[late] is not in the mappings"));
+        readAll("seller_id,price,serial\n3,400.0,9007199254740993\n");
+        assertThat(mappings.findValuesAsString("type")).containsExactly("long", "double", "long");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"19.99", "\"19.99\"", "[1,19.99]"})
+    void rejectsAJsonFractionInAnIntegerField(String value) throws IOException {
+        options.typesByPath.put("offer.price", "short");
+        assertThat(readAll("{\"offer\":{\"price\":" + value + "}}"))
+                .containsExactly(
+                        "1: field [offer.price]: [19.99] has a fraction, but the field's type is short; map it as double");
+    }
+
+    @Test
+    void infersTheTypesOfJsonStrings() throws IOException {
+        assertThat(readAll("""
+                {"id":"7","price":"100.00","fee":"$1,250.50","day":"Fri Sep 21 2018 04:12:06 GMT+0000"}
+                {"id":"8","price":"5.125","fee":"","day":"2018-09-21T04:12:06+02:00"}
+                """))
+                .containsExactly(
+                        "{\"id\":\"7\",\"price\":\"100.00\",\"fee\":1250.5,\"day\":\"2018-09-21T04:12:06Z\"}",
+                        "{\"id\":\"8\",\"price\":\"5.125\",\"fee\":null,\"day\":\"2018-09-21T04:12:06+02:00\"}");
+        assertThat(mappings.findValuesAsString("type")).containsExactly("keyword", "double", "double", "date");
+        assertThatThrownBy(() -> readAll("{\"day\":\"21 sept. 2018 04:12 CEST\"}"))
+                .hasMessageContainingAll("line 1", "--date-format", "--type day=keyword");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"二手苹果手机, ''", "ขายโทรศัพท์มือสอง, thai", "ナイキスニーカー, cjk"})
+    void proposesTextForScriptsWithoutSpaces(String title, String analyzer) throws IOException {
+        readAll("id,title\n1," + title);
+        assertThat(mappings.at("/properties/title/type").asString()).isEqualTo("text");
+        assertThat(mappings.at("/properties/title/analyzer").asString("")).isEqualTo(analyzer);
+    }
+
+    @Test
+    void rejectsARowOfTotals() throws IOException {
+        assertThat(readAll("title,city,price\nTotal,Oslo,5\nTotal,,5\n"))
+                .containsExactly(
+                        "{\"title\":\"Total\",\"city\":\"Oslo\",\"price\":5}",
+                        "3: expected a document, got a row of totals: [Total, , 5]");
+    }
+
+    @Test
+    void readsQuotedAndUnquotedTabSeparatedCells() throws IOException {
+        String tsv = "id\ttitle\n1\t\"Vintage\" lamp\n2\t\"Retro desk\n3\tTV 32\"\n4\t\"a \"\"b\"\"\nc\"\n5\tx\ty\n";
+        assertThat(readAll(tsv))
+                .containsExactly(
+                        "{\"id\":1,\"title\":\"\\\"Vintage\\\" lamp\"}",
+                        "{\"id\":2,\"title\":\"\\\"Retro desk\"}",
+                        "{\"id\":3,\"title\":\"TV 32\\\"\"}",
+                        "{\"id\":4,\"title\":\"a \\\"b\\\"\\nc\"}",
+                        "7: expected 2 columns, got 3");
+    }
+
+    @Test
+    void keepsMixedValuesAsTextAndStopsAtRareExceptions() throws IOException {
+        assertThat(readAll("a,size\nx,38\nx,40\nx,42\nx,44\nx,M\nx,XL\n"))
+                .hasSize(6)
+                .contains("{\"a\":\"x\",\"size\":\"38\"}", "{\"a\":\"x\",\"size\":\"XL\"}");
+        assertThat(messages).anyMatch(message -> message.startsWith("line 6: field [size]"));
+        assertThatThrownBy(() -> readAll("a,price\n" + "x,5\n".repeat(20) + "x,free\n"))
+                .hasMessageContainingAll("line 22", "free", "--type price=double");
+    }
+
+    private List<String> readAll(String content) throws IOException {
+        return readAll(content.getBytes(UTF_8));
+    }
+
     private List<String> readAll(byte[] content) throws IOException {
         List<String> lines = new ArrayList<>();
         Consumer<Row.Rejected> rejections = row -> lines.add(row.lineNumber() + ": " + row.reason());
         try (InputFile file = new InputFile(Files.write(directory.resolve("input"), content), options, _ -> {})) {
-            mappings = DocumentReader.proposeMappings(file);
-            DocumentReader reader = new DocumentReader(file, mappings, _ -> {});
+            mappings = DocumentReader.proposeMappings(file, messages::add);
+            DocumentReader reader = new DocumentReader(file, mappings, messages::add);
             for (Document document = reader.readDocument(rejections);
                     document != null;
                     document = reader.readDocument(rejections)) {

@@ -29,9 +29,9 @@ import tools.jackson.databind.node.DecimalNode;
 import tools.jackson.databind.node.StringNode;
 
 /** The ways in which people and spreadsheets write numbers, dates and booleans. */
-final class Spellings {
+final class ValueFormats {
     /** One convention. It returns nothing for text that does not follow it. */
-    interface Spelling {
+    interface ValueFormat {
         Optional<JsonNode> parseValue(String text);
     }
 
@@ -42,24 +42,28 @@ final class Spellings {
             "uuuu/M/d",
             "uuuu.M.d",
             "d.M.uuuu",
-            "d MMM uuuu",
+            "[EEE[,] ]d MMM uuuu",
             "d MMMM uuuu",
             "d-MMM-uuuu",
-            "MMM d[,] uuuu",
+            "[EEE[,] ]MMM d[,] uuuu",
             "MMMM d[,] uuuu");
+    /** The format of C's asctime, and with a zone that of date(1) and of Twitter's API. */
+    private static final String ASCTIME_PATTERN = "EEE MMM [ ]d HH:mm:ss [XX ]['UTC ']['GMT ']uuuu";
+    /** The name that JavaScript's Date.toString appends to the offset. */
+    private static final Pattern ZONE_COMMENT = Pattern.compile("(?<=[-+]\\d{4}) \\([^()]+\\)$");
 
-    private Spellings() {}
+    private ValueFormats() {}
 
-    static List<Spelling> listNumberSpellings(InputOptions options) {
+    static List<ValueFormat> listNumberFormats(InputOptions options) {
         return Stream.of(DecimalSeparator.values())
                 .filter(separator -> options.decimalSeparator == null || options.decimalSeparator == separator)
                 .map(separator -> separator == DecimalSeparator.POINT
-                        ? createNumberSpelling('.', ',')
-                        : createNumberSpelling(',', '.'))
+                        ? createNumberFormat('.', ',')
+                        : createNumberFormat(',', '.'))
                 .toList();
     }
 
-    private static Spelling createNumberSpelling(char decimalSeparator, char groupSeparator) {
+    private static ValueFormat createNumberFormat(char decimalSeparator, char groupSeparator) {
         String group = "[" + groupSeparator + " '\u2019\u202F]";
         Pattern pattern = Pattern.compile(CURRENCY + "([-+\u2212]?)" + CURRENCY + "(?=[" + decimalSeparator + "]?\\d)"
                 + "([1-9]\\d{0,2}(?:" + group + "\\d{3}){1,9}|\\d{0,30})(?:[" + decimalSeparator
@@ -77,8 +81,8 @@ final class Spellings {
         };
     }
 
-    static List<Spelling> listDateSpellings(InputOptions options) {
-        List<Spelling> spellings = new ArrayList<>();
+    static List<ValueFormat> listDateFormats(InputOptions options) {
+        List<ValueFormat> valueFormats = new ArrayList<>();
         for (DateOrder order : options.dateOrder == null ? List.of(DateOrder.values()) : List.of(options.dateOrder)) {
             List<String> orderedPatterns =
                     order == DateOrder.DMY ? List.of("d/M/uuuu", "d-M-uuuu") : List.of("M/d/uuuu", "M-d-uuuu");
@@ -87,13 +91,17 @@ final class Spellings {
                 formats.add(createCustomFormat(options.dateFormat));
             }
             Stream.concat(UNAMBIGUOUS_DATE_PATTERNS.stream(), orderedPatterns.stream())
-                    .map(Spellings::createDateFormat)
+                    .map(ValueFormats::createDateFormat)
                     .forEach(formats::add);
-            spellings.add(text -> formats.stream()
-                    .flatMap(format -> parseDate(text, format).stream())
-                    .findFirst());
+            formats.add(createCustomFormat(ASCTIME_PATTERN));
+            valueFormats.add(text -> {
+                String dateText = ZONE_COMMENT.matcher(text).replaceFirst("");
+                return formats.stream()
+                        .flatMap(format -> parseDate(dateText, format).stream())
+                        .findFirst();
+            });
         }
-        return spellings;
+        return valueFormats;
     }
 
     private static DateTimeFormatter createCustomFormat(String pattern) {
@@ -114,7 +122,7 @@ final class Spellings {
                 .parseCaseInsensitive()
                 .appendPattern(datePattern + TIME_PATTERN)
                 .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
-                .appendPattern("][ ][XXX][X]['UTC']]")
+                .appendPattern("][ ]['GMT']['UTC'][XXX][X][[ ]'UTC']]")
                 .toFormatter(Locale.US)
                 .withResolverStyle(ResolverStyle.STRICT);
     }
