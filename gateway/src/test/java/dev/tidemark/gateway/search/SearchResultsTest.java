@@ -166,7 +166,11 @@ class SearchResultsTest {
 
     @Test
     void prunesByScoreWithoutChangingHits() {
-        for (String match : List.of("'a'", "'a b c'", "{'query': 'a h', 'operator': 'and'}")) {
+        for (String match : List.of(
+                "'a'",
+                "'a b c'",
+                "{'query': 'a h', 'operator': 'and'}",
+                "{'query': 'a b c', 'minimum_should_match': 2}")) {
             for (String sort : List.of("[]", "['_score', 'price']")) {
                 String prefix = "{'query': {'match': {'title': %s}}, 'sort': %s, 'size': 40, 'track_total_hits': "
                         .formatted(match, sort);

@@ -22,7 +22,7 @@ final class InvertedIndex implements OccurrenceStore {
 
     /** The encoded occurrences of a term up to the one at {@code lastIndex}. Immutable. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record ListCopy(long[] occurrences, int lastIndex) {}
+    record ListCopy(long[] occurrences, int lastIndex) {}
 
     /** The long lists that have been read, by term id. Following a link costs a cache miss, so views share them. */
     private final Map<Integer, ListCopy> listCopies = new ConcurrentHashMap<>();
@@ -33,6 +33,9 @@ final class InvertedIndex implements OccurrenceStore {
 
     /** Two ints per term: its first occurrence and its last. Views read only the first. */
     private int[] lists = new int[0];
+
+    /** The number of occurrences, by doc id. */
+    private int[] lengths = new int[0];
 
     private int[] occurrences = new int[OCCURRENCE_LENGTH];
     private int endIndex = OCCURRENCE_LENGTH;
@@ -79,6 +82,10 @@ final class InvertedIndex implements OccurrenceStore {
             }
         }
         postingCount += newTermCount;
+        if (batch.count > 0) {
+            lengths = allocator.ensureLength(lengths, docId + 1);
+            lengths[docId] = (endIndex - documentStartIndex) / OCCURRENCE_LENGTH;
+        }
         return newTermCount;
     }
 
@@ -90,19 +97,25 @@ final class InvertedIndex implements OccurrenceStore {
 
     @Override
     public View createView() {
-        return new ListView(terms.createView(), lists, occurrences, endIndex, docCount, postingCount, listCopies);
+        return new ListView(
+                terms.createView(), lists, lengths, occurrences, endIndex, docCount, postingCount, listCopies);
     }
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record ListView(
+    record ListView(
             TermTable.View terms,
             int[] lists,
+            int[] lengths,
             int[] occurrences,
             int endIndex,
             int docCount,
             long postingCount,
             Map<Integer, ListCopy> listCopies)
             implements View {
+        int getLength(int docId) {
+            return docId < lengths.length ? lengths[docId] : 0;
+        }
+
         @Override
         public int getOccurrenceCount() {
             return endIndex / OCCURRENCE_LENGTH - 1;

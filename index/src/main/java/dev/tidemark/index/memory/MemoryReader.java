@@ -3,6 +3,7 @@ package dev.tidemark.index.memory;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.CodecReader;
@@ -66,6 +67,12 @@ public final class MemoryReader extends LeafReader {
     public long[] listBlockExtremes(String name, boolean maxima) {
         MemoryField.View field = fields.get(name);
         return field == null || order.isSorted() ? new long[0] : field.values().listBlockExtremes(maxima);
+    }
+
+    /** Returns, by doc id, what a document adds to the {@link Terms#getSumTotalTermFreq} of field {@code name}. */
+    public IntToLongFunction getFieldLengths(String name) {
+        MemoryField.View field = fields.get(name);
+        return field != null && field.postings() instanceof InvertedIndex.ListView index ? index::getLength : _ -> 0;
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapPostings;
+import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.TermCursor;
 import dev.tidemark.index.search.cache.TermKey;
 import dev.tidemark.index.search.query.Conjunction;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
@@ -219,22 +221,21 @@ final class ConjunctionSearch {
             return;
         }
         scorersView = view;
-        IndexSearcher searcher = view.getSearcher();
+        IndexSearcher searcher =
+                new LiveSearcher(view.getSearcher(), segment.data().getShard(), deadline::throwIfExpired);
 
         for (int termIndex = 0; termIndex < scoredCount; termIndex++) {
             int docFreq = 0;
-            long totalTermFreq = 0;
             for (int i = 0; i < segments.size(); i++) {
                 TermCursor cursor = cursors[termIndex][i];
                 if (cursor != null && segments.get(i).view() == view) {
-                    docFreq += cursor.getDocFreq();
-                    totalTermFreq += cursor.getTotalTermFreq();
+                    docFreq += segments.get(i).data().countLiveDocuments(cursor);
                 }
             }
             Term term = terms.get(termIndex).getTerm();
-            CollectionStatistics field = segment.data().getShard().getStatistics(term.field());
+            CollectionStatistics field = searcher.collectionStatistics(term.field());
             scorers[termIndex] =
-                    searcher.getSimilarity().scorer(1, field, searcher.termStatistics(term, docFreq, totalTermFreq));
+                    searcher.getSimilarity().scorer(1, field, new TermStatistics(term.bytes(), docFreq, docFreq));
         }
     }
 }

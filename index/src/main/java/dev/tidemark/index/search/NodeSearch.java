@@ -7,6 +7,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
+import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.query.Conjunction;
 import dev.tidemark.index.search.query.QueryParser;
 import dev.tidemark.index.search.sort.HitOrder;
@@ -250,7 +251,7 @@ final class NodeSearch {
     }
 
     /** The weights of one query, created per shard on first use. Scores depend only on the shard's own statistics. */
-    private static final class Weights {
+    private final class Weights {
         private final Query query;
         private final ScoreMode scoreMode;
         private final IdentityHashMap<ShardView, Weight> weights = new IdentityHashMap<>(8);
@@ -269,7 +270,8 @@ final class NodeSearch {
         Weight getWeight(Segment segment) throws IOException {
             Weight weight = weights.get(segment.view());
             if (weight == null) {
-                IndexSearcher searcher = segment.view().getSearcher();
+                IndexSearcher searcher = new LiveSearcher(
+                        segment.view().getSearcher(), segment.data().getShard(), deadline::throwIfExpired);
                 Query rewritten = searcher.rewrite(scoreMode.needsScores() ? query : new ConstantScoreQuery(query));
                 // The filter is rewritten apart, so that it does not count toward the clause limit.
                 weight = searcher.createWeight(

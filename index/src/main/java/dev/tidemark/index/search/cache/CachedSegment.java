@@ -2,6 +2,7 @@ package dev.tidemark.index.search.cache;
 
 import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
+import java.util.Objects;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
@@ -20,7 +21,9 @@ public final class CachedSegment {
     private final int index;
     private final LeafReaderContext leaf;
     private final LeafReader reader;
-    private final @Nullable Bits liveDocs;
+    /** Null if no document is deleted. */
+    private final long @Nullable [] liveWords;
+
     private final boolean sorted;
     private final SegmentCache.@Nullable SegmentEntries entries;
 
@@ -36,8 +39,19 @@ public final class CachedSegment {
         this.leaf = leaf;
         this.entries = entries;
         reader = leaf.reader();
-        liveDocs = reader.getLiveDocs();
+        liveWords = copyLiveWords(reader);
         sorted = reader.getMetaData().sort() != null;
+    }
+
+    private static long @Nullable [] copyLiveWords(LeafReader reader) {
+        Bits liveDocs = reader.getLiveDocs();
+        if (liveDocs == null || liveDocs instanceof FixedBitSet) {
+            return liveDocs == null ? null : ((FixedBitSet) liveDocs).getBits();
+        }
+        FixedBitSet copy = new FixedBitSet(reader.maxDoc());
+        copy.set(0, reader.maxDoc());
+        liveDocs.applyMask(copy, 0);
+        return copy.getBits();
     }
 
     public CachedShard getShard() {
@@ -82,26 +96,37 @@ public final class CachedSegment {
 
     /** Keeps those of the first {@code count} {@code docIds} that are not deleted, and returns how many. */
     public int retainLiveDocuments(int[] docIds, int count) {
-        if (liveDocs == null) {
+        long[] words = liveWords;
+        if (words == null) {
             return count;
         }
         int retainedCount = 0;
-        if (liveDocs instanceof FixedBitSet bits) {
-            long[] words = bits.getBits();
-            // Without a branch on the bit, the processor overlaps the cache misses of many documents.
-            for (int i = 0; i < count; i++) {
-                int docId = docIds[i];
-                docIds[retainedCount] = docId;
-                retainedCount += (int) (words[docId >> 6] >>> docId) & 1;
-            }
-            return retainedCount;
-        }
+        // Without a branch on the bit, the processor overlaps the cache misses of many documents.
         for (int i = 0; i < count; i++) {
             int docId = docIds[i];
             docIds[retainedCount] = docId;
-            retainedCount += liveDocs.get(docId) ? 1 : 0;
+            retainedCount += (int) (words[docId >> 6] >>> docId) & 1;
         }
         return retainedCount;
+    }
+
+    public int countLiveDocuments(TermCursor term) throws IOException {
+        return liveWords == null ? term.getDocFreq() : term.countLiveDocuments(liveWords);
+    }
+
+    /** Returns null if no document is deleted. */
+    @Nullable
+    DeletedTotals sumDeletedDocuments(String fieldName, Runnable deadlineCheck) throws IOException {
+        if (liveWords == null) {
+            return null;
+        }
+        if (FilterLeafReader.unwrap(reader) instanceof MemoryReader memory) {
+            return DeletedTotals.createEmpty(reader.maxDoc())
+                    .applyLiveDocs(liveWords, memory.getFieldLengths(fieldName));
+        }
+        return Objects.requireNonNull(entries)
+                .getLengths(fieldName)
+                .sumDeletedDocuments(reader, liveWords, deadlineCheck);
     }
 
     /** Returns the filter for documents with a value from {@code lowest} to {@code highest}, inclusive. */
@@ -129,6 +154,6 @@ public final class CachedSegment {
     }
 
     SegmentCache.@Nullable Entry findEntry(String fieldName, boolean column) throws IOException {
-        return entries == null ? null : entries.getEntry(reader, fieldName, column);
+        return entries == null ? null : entries.findEntry(reader, fieldName, column);
     }
 }

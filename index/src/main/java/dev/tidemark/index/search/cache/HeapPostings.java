@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * frequencies and norms, never scores, so it stays valid while the shard's statistics change. Immutable once built.
  */
 public final class HeapPostings implements HeapCopy {
-    private static final int STATISTICS_WORDS = 2;
+    private static final int STATISTICS_WORDS = 1;
     private static final int TYPICAL_BYTES_PER_TERM = 32;
     private static final int MAX_IMPACT_BITS = 12;
     private static final int NORM_COUNT = 256;
@@ -28,7 +28,7 @@ public final class HeapPostings implements HeapCopy {
     /** Open addressing. A slot is 0, or a term's hash above the offset of its entry. */
     private final long[] slots;
 
-    /** From offset 1, each term's key, docFreq, totalTermFreq and postings. A posting is a doc id above an impact. */
+    /** From offset 1, each term's key, docFreq and postings. A posting is a doc id above an impact. */
     private final int[] entries;
 
     private final int impactBits;
@@ -76,7 +76,6 @@ public final class HeapPostings implements HeapCopy {
         for (BytesRef term = terms.next(); term != null; term = terms.next()) {
             offset = addKey(term, offset);
             entries[offset++] = terms.docFreq();
-            entries[offset++] = (int) terms.totalTermFreq();
             postings = terms.postings(postings, PostingsEnum.FREQS);
             for (int docId = postings.nextDoc(); docId != DocIdSetIterator.NO_MORE_DOCS; docId = postings.nextDoc()) {
                 if (postings.freq() >= impactNumbers.length / NORM_COUNT) {
@@ -197,8 +196,13 @@ public final class HeapPostings implements HeapCopy {
         }
 
         @Override
-        public long getTotalTermFreq() {
-            return entries[start - 1];
+        public int countLiveDocuments(long[] liveWords) {
+            int liveCount = 0;
+            for (int offset = start; offset < end; offset++) {
+                int docId = entries[offset] >>> impactBits;
+                liveCount += (int) (liveWords[docId >> 6] >>> docId) & 1;
+            }
+            return liveCount;
         }
 
         @Override

@@ -17,7 +17,6 @@ final class LuceneTermCursor implements TermCursor {
     private final String fieldName;
     private final TermsEnum position;
     private final int docFreq;
-    private final long totalTermFreq;
     private @Nullable PostingsEnum matches;
     private @Nullable PostingsEnum frequencies;
     private @Nullable NumericDocValues norms;
@@ -27,7 +26,6 @@ final class LuceneTermCursor implements TermCursor {
         this.fieldName = fieldName;
         this.position = position;
         docFreq = position.docFreq();
-        totalTermFreq = position.totalTermFreq();
     }
 
     static @Nullable LuceneTermCursor findTerm(LeafReader segment, Term term) throws IOException {
@@ -46,8 +44,13 @@ final class LuceneTermCursor implements TermCursor {
     }
 
     @Override
-    public long getTotalTermFreq() {
-        return totalTermFreq;
+    public int countLiveDocuments(long[] liveWords) throws IOException {
+        PostingsEnum postings = position.postings(null, PostingsEnum.NONE);
+        int liveCount = 0;
+        for (int docId = postings.nextDoc(); docId != DocIdSetIterator.NO_MORE_DOCS; docId = postings.nextDoc()) {
+            liveCount += (int) (liveWords[docId >> 6] >>> docId) & 1;
+        }
+        return liveCount;
     }
 
     @Override

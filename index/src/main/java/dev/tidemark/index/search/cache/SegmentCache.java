@@ -92,7 +92,7 @@ public final class SegmentCache {
                 if (entries != null
                         && hasField(reader, field)
                         && nanoClock.getAsLong() - startNanos < MAX_WARMING_NANOS) {
-                    entries.getEntry(reader, field.fieldName(), field.column()).warmCopy(reader);
+                    entries.warmField(reader, field);
                 }
             }
         }
@@ -114,7 +114,7 @@ public final class SegmentCache {
     @Nullable
     SegmentEntries findEntries(long indexId, LeafReader reader) {
         IndexReader.CacheHelper core = reader.getCoreCacheHelper();
-        if (core == null || maxBytes == 0) {
+        if (core == null) {
             return null;
         }
         SegmentEntries entries = segments.get(core.getKey());
@@ -181,6 +181,7 @@ public final class SegmentCache {
     final class SegmentEntries {
         private final Map<String, Entry> postings = new ConcurrentHashMap<>();
         private final Map<String, Entry> columns = new ConcurrentHashMap<>();
+        private final Map<String, FieldLengths> lengths = new ConcurrentHashMap<>();
         private final long indexId;
 
         /** The open cores of this segment. Guarded by the cache's lock. */
@@ -190,7 +191,28 @@ public final class SegmentCache {
             this.indexId = indexId;
         }
 
-        Entry getEntry(LeafReader reader, String fieldName, boolean column) throws IOException {
+        /** Scores need the lengths, so they are outside the byte limit. They take about one byte per document. */
+        FieldLengths getLengths(String fieldName) {
+            return lengths.computeIfAbsent(fieldName, FieldLengths::new);
+        }
+
+        private void warmField(LeafReader reader, FieldKey field) throws IOException {
+            if (!field.column()
+                    && reader.getFieldInfos().fieldInfo(field.fieldName()).hasNorms()) {
+                getLengths(field.fieldName()).getLengths(reader, () -> {});
+            }
+            Entry entry = findEntry(reader, field.fieldName(), field.column());
+            if (entry != null) {
+                entry.warmCopy(reader);
+            }
+        }
+
+        /** Returns null if the cache is disabled. */
+        @Nullable
+        Entry findEntry(LeafReader reader, String fieldName, boolean column) throws IOException {
+            if (maxBytes == 0) {
+                return null;
+            }
             Map<String, Entry> entries = column ? columns : postings;
             Entry entry = entries.get(fieldName);
             if (entry == null) {

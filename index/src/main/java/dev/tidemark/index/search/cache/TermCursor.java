@@ -10,7 +10,8 @@ import org.apache.lucene.search.similarities.Similarity.SimScorer;
 public sealed interface TermCursor permits HeapPostings.Cursor, LuceneTermCursor {
     int getDocFreq();
 
-    long getTotalTermFreq();
+    /** Counts the documents whose bit in {@code liveWords} is set. It does not move the cursor. */
+    int countLiveDocuments(long[] liveWords) throws IOException;
 
     /** Reads the next doc ids, and returns their number, which is less than {@code maxCount} only at the end. */
     int readDocuments(int[] docIds, int maxCount) throws IOException;

@@ -7,6 +7,7 @@ import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
@@ -88,6 +89,31 @@ public sealed interface SortColumn
                 case MEDIAN -> (values[(values.length - 1) / 2] + values[values.length / 2]) / 2;
             };
         }
+
+        /** {@code values} ascend. A half rounds up, and a sum beyond the range of a long saturates. */
+        private long reduceValues(long[] values) {
+            return switch (this) {
+                case MIN -> values[0];
+                case MAX -> values[values.length - 1];
+                case SUM -> divideSum(values, 1);
+                case AVG -> divideSum(values, values.length);
+                case MEDIAN -> divideSum(new long[] {values[(values.length - 1) / 2], values[values.length / 2]}, 2);
+            };
+        }
+
+        private static long divideSum(long[] values, int divisor) {
+            BigDecimal sum = BigDecimal.valueOf(divisor / 2);
+            for (long value : values) {
+                sum = sum.add(BigDecimal.valueOf(value));
+            }
+            return clampToLong(sum.divide(BigDecimal.valueOf(divisor), RoundingMode.FLOOR));
+        }
+
+        private static long clampToLong(BigDecimal value) {
+            return value.max(BigDecimal.valueOf(Long.MIN_VALUE))
+                    .min(BigDecimal.valueOf(Long.MAX_VALUE))
+                    .longValue();
+        }
     }
 
     /** The relevance score. */
@@ -167,12 +193,15 @@ public sealed interface SortColumn
                 return values.nextValue();
             }
             NumericType type = field.getType();
-            double[] decoded = new double[valueCount];
+            long[] encoded = new long[valueCount];
             for (int i = 0; i < valueCount; i++) {
-                decoded[i] = type.decodeDouble(values.nextValue());
+                encoded[i] = values.nextValue();
             }
-            double reduced = mode.reduceValues(decoded);
-            return type.isFloatingPoint() ? type.encodeDouble(reduced) : Math.round(reduced);
+            return type.isFloatingPoint()
+                    ? type.encodeDouble(mode.reduceValues(Arrays.stream(encoded)
+                            .mapToDouble(type::decodeDouble)
+                            .toArray()))
+                    : mode.reduceValues(encoded);
         }
 
         @Override
@@ -180,6 +209,11 @@ public sealed interface SortColumn
             NumericType type = field.getType();
             if (type.isFloatingPoint()) {
                 return type.encodeDouble(Double.parseDouble(json.asString()));
+            }
+            // A missing value sorts as the highest or lowest long, which a client that parses doubles rounds to 2^63.
+            double approximation = json.isNumber() ? Double.parseDouble(json.asString()) : json.asDouble(0);
+            if (Math.abs(approximation) == 0x1p63) {
+                return Mode.clampToLong(new BigDecimal(json.asString().trim()));
             }
             return json.isNumber()
                     ? NumericType.LONG.parseNumber(json.asString(), RoundingMode.DOWN)

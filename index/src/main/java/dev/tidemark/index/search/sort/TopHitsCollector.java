@@ -193,7 +193,10 @@ public final class TopHitsCollector {
         @Override
         public void setScorer(Scorable newScorer) throws IOException {
             scorer = newScorer;
-            minCompetitiveScore = 0;
+            // Each window sets the scorer again. It may be the same one, whose minimum must never fall.
+            if (minCompetitiveScore > 0) {
+                scorer.setMinCompetitiveScore(minCompetitiveScore);
+            }
             raiseMinCompetitiveScore(false);
         }
 

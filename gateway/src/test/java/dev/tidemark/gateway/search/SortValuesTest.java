@@ -1,0 +1,62 @@
+package dev.tidemark.gateway.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.record.DocumentRecord.Put;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class SortValuesTest {
+    private static SearchFixture createFixture(String type, String... values) throws IOException {
+        List<Put> puts = IntStream.range(0, values.length)
+                .mapToObj(i -> new Put(i + 1, 1, "id" + i, 1, ("{\"n\": " + values[i] + "}").getBytes(UTF_8)))
+                .toList();
+        return new SearchFixture(
+                "{'mappings': {'properties': {'n': {'type': '%s'}}}}".formatted(type), puts, 1, Map.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "long, asc, 9223372036854776000",
+        "long, desc, -9223372036854776000",
+        "date, asc, 9.223372036854776e18",
+        "date, desc, -9223372036854776000",
+        "date, asc, \"9223372036854775807\"",
+        "long, desc, \"-9223372036854776000\""
+    })
+    void continuesAfterAMissingValueThatTheClientParsedAsADouble(String type, String order, String value)
+            throws IOException {
+        try (SearchFixture fixture = createFixture(type, "5", "null", "null")) {
+            JsonNode response = fixture.executeSearch(
+                    "{'sort': [{'n': '%s'}, '_id'], 'search_after': [%s, 'id1']}".formatted(order, value));
+            assertThat(response.at("/hits/hits").findValuesAsString("_id"))
+                    .as(response.toString())
+                    .containsExactly("id2");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "sum; [9007199254740993, 2]; 9007199254740995",
+                "sum; [9223372036854775807, 2]; 9223372036854775807",
+                "avg; [9007199254740993, 9007199254740997]; 9007199254740995",
+                "avg; [-1, -2]; -1",
+                "avg; [1, 2]; 2",
+                "median; [1, 9007199254740993, 9007199254740999]; 9007199254740993",
+                "median; [9223372036854775805, 9223372036854775806]; 9223372036854775806"
+            })
+    void reducesLongsExactly(String mode, String values, long expected) throws IOException {
+        try (SearchFixture fixture = createFixture("long", values)) {
+            JsonNode response = fixture.executeSearch("{'sort': [{'n': {'mode': '%s'}}]}".formatted(mode));
+            assertThat(response.at("/hits/hits/0/sort/0").asLong()).isEqualTo(expected);
+        }
+    }
+}
