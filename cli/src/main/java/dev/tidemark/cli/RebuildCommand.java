@@ -2,12 +2,14 @@ package dev.tidemark.cli;
 
 import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.core.Json;
+import dev.tidemark.home.catalog.RebuildOptions;
 import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestTarget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,13 @@ final class RebuildCommand implements Callable<Integer> {
     @Option(names = "--mappings", paramLabel = "FILE", description = "The new mappings, as JSON.")
     @Nullable
     Path mappingsFile;
+
+    @Option(
+            names = "--confirm-field-changes",
+            split = ",",
+            paramLabel = "FIELD",
+            description = "The fields that the new mappings may drop or retype.")
+    List<String> confirmedFields = new ArrayList<>();
 
     @Option(names = "--shards", paramLabel = "N", description = "The new number_of_shards.")
     @Nullable
@@ -164,6 +173,8 @@ final class RebuildCommand implements Callable<Integer> {
         if (replicaCount != null) {
             body.withObjectProperty("settings").put("number_of_replicas", replicaCount);
         }
+        confirmedFields.forEach(field ->
+                body.withArrayProperty(RebuildOptions.CONFIRMED_FIELDS_KEY).add(field));
         if (source != null) {
             body.put("source", source);
         }

@@ -97,7 +97,8 @@ class RebuildIT {
     void documentThatTheNewMappingRejectsFailsTheRebuild() throws IOException {
         ModelIndex index = createIndex("unfit");
         cluster.execute(HOME, "PUT", "/unfit/_doc/odd-size", "{\"price\": 0, \"size\": \"large\"}");
-        index.beginRebuild("{\"mappings\": {\"properties\": {\"size\": {\"type\": \"integer\"}}}}");
+        index.beginRebuild(
+                "{\"mappings\": {\"properties\": {\"price\": {\"type\": \"long\"}, \"size\": {\"type\": \"integer\"}}}}");
         waitFor("the failure")
                 .until(() ->
                         index.fetchRebuildStatus().required("state").asString().equals("failed"));

@@ -76,9 +76,11 @@ class ToolCommandsIT {
         Path mappings = Files.writeString(
                 directory.resolve("mappings.json"),
                 "{\"properties\": {\"title\": {\"type\": \"text\", \"analyzer\": \"english\"}}}");
+        assertThat(runCommand(1, "rebuild --index items", url, "--mappings=" + mappings))
+                .contains("[price] is dropped");
         assertThat(runCommand(
                         0,
-                        "rebuild --index items --shards 3 --cutover manual --limit 100mbit",
+                        "rebuild --index items --confirm-field-changes id,price,title --shards 3 --cutover manual --limit 100mbit",
                         url,
                         "--mappings=" + mappings))
                 .contains("generation 2 is ready");
@@ -90,7 +92,7 @@ class ToolCommandsIT {
         assertThat(runCommand(0, "status", url)).containsPattern("us-west .*items=2");
 
         Files.writeString(mappings, "{\"properties\": {\"title\": {\"type\": \"long\"}}}");
-        assertThat(runCommand(1, "rebuild --index items", url, "--mappings=" + mappings))
+        assertThat(runCommand(1, "rebuild --index items --confirm-field-changes title", url, "--mappings=" + mappings))
                 .contains("ended as failed");
         runCommand(0, "rebuild --index items --cutover manual --no-wait", url);
         assertThat(runCommand(0, "rebuild --index items --abort", url)).contains("aborted");

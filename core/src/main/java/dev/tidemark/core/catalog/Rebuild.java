@@ -1,19 +1,52 @@
 package dev.tidemark.core.catalog;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The latest rebuild of an index.
  *
  * @param cutoverRegions with {@code manualCutover}, the regions that may switch once they are ready
+ * @param heldRegions the regions that may not switch to the generation that was the target before this rebuild, because
+ *     its cutover is manual. That generation is the target again if this rebuild fails or is aborted.
  */
 public record Rebuild(
         int generation,
         State state,
         boolean manualCutover,
         List<String> cutoverRegions,
-        @Nullable String error) {
+        @Nullable String error,
+        List<String> heldRegions) {
+
+    public Rebuild {
+        // A catalog of format version 2 lacks the component.
+        heldRegions = Objects.requireNonNullElse(heldRegions, List.of());
+    }
+
+    /** Returns whether {@code region} may switch to the target generation of the index once it is ready. */
+    public boolean allowsCutover(String region) {
+        return state == State.STARTED
+                ? !manualCutover || cutoverRegions.contains(region)
+                : !heldRegions.contains(region);
+    }
+
+    /** Returns this rebuild with only {@code regions}, of which those that match {@code allowed} may also switch. */
+    public Rebuild allowCutover(List<String> regions, Predicate<String> allowed) {
+        List<String> allowedRegions =
+                regions.stream().filter(allowed.or(this::allowsCutover)).toList();
+        boolean started = state == State.STARTED;
+        return new Rebuild(
+                generation,
+                state,
+                manualCutover,
+                started && manualCutover ? allowedRegions : List.of(),
+                error,
+                heldRegions.stream()
+                        .filter(region -> regions.contains(region) && (started || !allowedRegions.contains(region)))
+                        .toList());
+    }
 
     /** A rebuild stays {@code STARTED} after its cutovers; the active generations show those. */
     public enum State {

@@ -83,27 +83,26 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         // The generation that it replaces must not count as load, or the cutover would be followed by moves.
         generations.add(new CatalogEditor(deleteIndex(name), seqNo, replicaCountsByRegion)
                 .createGeneration(number, layout, options.source()));
-        Rebuild rebuild = new Rebuild(number, Rebuild.State.STARTED, options.manualCutover(), List.of(), null);
+        List<String> heldRegions = listBuildingRegions(index).stream()
+                .filter(region -> !getRebuild(index).allowsCutover(region))
+                .toList();
+        Rebuild rebuild =
+                new Rebuild(number, Rebuild.State.STARTED, options.manualCutover(), List.of(), null, heldRegions);
         return putRebuild(index, generations, index.activeGenerations(), rebuild);
     }
 
     /** Lets {@code region}, or every region if it is null, switch once it is ready. */
     public Catalog allowCutover(String name, @Nullable String region) {
         IndexMetadata index = catalog.getIndex(name);
-        Rebuild rebuild = getStartedRebuild(index);
+        Rebuild rebuild = getRebuild(index).heldRegions().isEmpty() ? getStartedRebuild(index) : getRebuild(index);
         List<String> regions = catalog.topology().listRegions();
         if (region != null && !regions.contains(region)) {
             throw ApiException.illegalArgument("unknown region [" + region + "]; expected one of " + regions);
         }
-        List<String> allowedRegions = regions.stream()
-                .filter(candidate -> region == null
-                        || region.equals(candidate)
-                        || rebuild.cutoverRegions().contains(candidate))
-                .toList();
-        if (!rebuild.manualCutover() || allowedRegions.equals(rebuild.cutoverRegions())) {
+        Rebuild allowed = rebuild.allowCutover(regions, candidate -> region == null || region.equals(candidate));
+        if (allowed.equals(rebuild)) {
             return catalog;
         }
-        Rebuild allowed = new Rebuild(rebuild.generation(), Rebuild.State.STARTED, true, allowedRegions, null);
         return putRebuild(index, index.generations(), index.activeGenerations(), allowed);
     }
 
@@ -111,10 +110,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     public Catalog cutOverRegion(IndexMetadata index, String region) {
         Rebuild rebuild = index.rebuild();
         // After an abort, a region that was cut off may still have to build the generation that the others serve.
-        if (rebuild == null
-                || (rebuild.state() == Rebuild.State.STARTED
-                        && rebuild.manualCutover()
-                        && !rebuild.cutoverRegions().contains(region))) {
+        if (rebuild == null || !rebuild.allowsCutover(region)) {
             return catalog;
         }
         Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
@@ -196,7 +192,8 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
 
     private Catalog endRebuild(IndexMetadata index, Rebuild.State state, @Nullable String error) {
         Rebuild rebuild = getRebuild(index);
-        Rebuild ended = new Rebuild(rebuild.generation(), state, rebuild.manualCutover(), List.of(), error);
+        Rebuild ended = new Rebuild(
+                rebuild.generation(), state, rebuild.manualCutover(), List.of(), error, rebuild.heldRegions());
         return putRebuild(index, index.generations(), index.activeGenerations(), ended);
     }
 

@@ -243,11 +243,7 @@ public final class MembershipEditor {
                 .toList();
         Rebuild rebuild = index.rebuild();
         if (rebuild != null) {
-            List<String> cutoverRegions = rebuild.cutoverRegions().stream()
-                    .filter(other -> !other.equals(region))
-                    .toList();
-            rebuild = new Rebuild(
-                    rebuild.generation(), rebuild.state(), rebuild.manualCutover(), cutoverRegions, rebuild.error());
+            rebuild = rebuild.allowCutover(List.copyOf(activeGenerations.keySet()), _ -> false);
         }
         return new IndexMetadata(index.id(), index.name(), generations, activeGenerations, rebuild);
     }

@@ -1,13 +1,30 @@
 package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.mapping.MappingChanges;
+import dev.tidemark.core.mapping.Schema;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The keys of a rebuild request other than its layout. */
-public record RebuildOptions(Generation.Source source, boolean manualCutover) {
+/**
+ * The keys of a rebuild request other than its layout.
+ *
+ * @param confirmedFields the fields that the new mapping may drop or retype
+ */
+public record RebuildOptions(Generation.Source source, boolean manualCutover, List<String> confirmedFields) {
+    public static final String CONFIRMED_FIELDS_KEY = "confirm_field_changes";
+
+    public RebuildOptions(Generation.Source source, boolean manualCutover) {
+        this(source, manualCutover, List.of());
+    }
+
     /** Parses the options and removes them from {@code body}, or throws status 400. */
     public static RebuildOptions extractOptions(ObjectNode body) {
         // Every region keeps whole sources, so "auto" can always read locally.
@@ -15,7 +32,26 @@ public record RebuildOptions(Generation.Source source, boolean manualCutover) {
                 extractChoice(body, "source", List.of("auto", "home", "local")).equals("home");
         boolean manual =
                 extractChoice(body, "cutover", List.of("auto", "manual")).equals("manual");
-        return new RebuildOptions(fromHome ? Generation.Source.HOME : Generation.Source.LOCAL, manual);
+        List<String> confirmedFields =
+                new JsonObjectReader(body, "rebuild", "illegal_argument_exception").listStrings(CONFIRMED_FIELDS_KEY);
+        body.remove(CONFIRMED_FIELDS_KEY);
+        return new RebuildOptions(fromHome ? Generation.Source.HOME : Generation.Source.LOCAL, manual, confirmedFields);
+    }
+
+    /** Throws status 400 if {@code next} drops or retypes a field of {@code previous} that is not confirmed. */
+    public void checkFieldChanges(Layout previous, Layout next) {
+        Map<String, String> changes = MappingChanges.findBreakingChanges(Schema.of(previous), Schema.of(next));
+        String unconfirmed = changes.entrySet().stream()
+                .filter(change -> !confirmedFields.contains(change.getKey()))
+                .map(change -> "[" + change.getKey() + "] " + change.getValue())
+                .collect(Collectors.joining(", "));
+        if (!unconfirmed.isEmpty()) {
+            throw ApiException.illegalArgument(
+                    "the new mappings replace the old ones, and change what existing queries match: "
+                            + unconfirmed + "; keep these fields, or confirm with \"" + CONFIRMED_FIELDS_KEY + "\": "
+                            + Json.MAPPER.writeValueAsString(changes.keySet())
+                            + " (--confirm-field-changes of tidemark rebuild)");
+        }
     }
 
     private static String extractChoice(ObjectNode body, String key, List<String> choices) {

@@ -61,7 +61,9 @@ final class CatalogService {
                 .thenCompose(previous -> parseOnWorker(() -> {
                             ObjectNode body = parseBody(request.body());
                             RebuildOptions options = RebuildOptions.extractOptions(body);
-                            return new Definition(options, Layouts.parseLayout(body, previous, term.settings()));
+                            Layout layout = Layouts.parseLayout(body, previous, term.settings());
+                            options.checkFieldChanges(previous, layout);
+                            return new Definition(options, layout);
                         })
                         .thenCompose(definition -> changeCatalog(editor -> {
                             if (!getTargetLayout(editor.catalog(), name).equals(previous)) {

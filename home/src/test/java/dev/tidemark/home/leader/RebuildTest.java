@@ -36,6 +36,8 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RebuildTest {
     private final SimulatedHome home = new SimulatedHome(1, Map.of());
@@ -177,6 +179,53 @@ class RebuildTest {
 
         assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 2, "eu", 2));
         assertThat(getIndex().generations()).extracting(Generation::number).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAManualCutoverPendingWhenLaterRebuildsEnd(boolean failed) {
+        beginRebuild("{'cutover':'manual'}");
+        home.call(new AllowCutoverRequest(INDEX_NAME, "us"));
+        home.simulation.runFor(Duration.ofSeconds(5));
+        reportReady("us");
+        for (String body : List.of("{}", "{'cutover':'manual'}")) {
+            beginRebuild(body);
+            home.call(new AllowCutoverRequest(INDEX_NAME, null));
+            if (failed) {
+                reportRegion("us", (shard, _) -> createBackfillingReplica(shard, 1, "document [a] does not fit"));
+            } else {
+                home.call(new AbortRebuildRequest(INDEX_NAME));
+            }
+        }
+        reportReady("eu");
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 2, "eu", 1));
+
+        home.call(new AllowCutoverRequest(INDEX_NAME, "eu"));
+        reportReady("eu");
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 2, "eu", 2));
+        assertFailure(new AllowCutoverRequest(INDEX_NAME, "eu"), 409);
+    }
+
+    @Test
+    void refusesDroppedAndRetypedFieldsUnlessEachIsConfirmed() {
+        beginRebuild("""
+                {'mappings':{'dynamic':false,'properties':{'status':{'type':'keyword'},'size':{'type':'keyword'},
+                'all':{'type':'text'},'note':{'type':'text'},'seller':{'properties':{'id':{'type':'long'}}},
+                'title':{'type':'text','copy_to':'all','fields':{'raw':{'type':'keyword'}}}}}}""");
+        List.of("us", "eu").forEach(this::reportReady);
+        String body = """
+                {'confirm_field_changes':[%s],'mappings':{'dynamic':false,'properties':{'size':{'type':'long'},
+                'all':{'type':'text'},'note':{'type':'text','index':false},'added':{'type':'long'},
+                'seller':{'type':'object','enabled':false},'title':{'type':'text','analyzer':'english'}}}}""";
+
+        assertThatThrownBy(() -> beginRebuild(body.formatted("")))
+                .hasMessageContaining(": [all] no longer receives the values of [title], [note] is no longer indexed,"
+                        + " [seller.id] is dropped, [size] changes from keyword to long, [status] is dropped,"
+                        + " [title.raw] is dropped;");
+        String confirmed = "'all','note','seller.id','size','title.raw'";
+        assertFailure(new BeginRebuildRequest(INDEX_NAME, encodeJson(body.formatted(confirmed))), 400);
+        assertThat(beginRebuild(body.formatted(confirmed + ",'status'")).number())
+                .isEqualTo(3);
     }
 
     @Test

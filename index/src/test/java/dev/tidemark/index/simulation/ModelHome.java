@@ -129,7 +129,7 @@ final class ModelHome {
     }
 
     private void appendCatalog(List<Generation> generations, int activeGeneration) {
-        Rebuild rebuild = new Rebuild(highestGeneration, Rebuild.State.STARTED, false, List.of(), null);
+        Rebuild rebuild = new Rebuild(highestGeneration, Rebuild.State.STARTED, false, List.of(), null, List.of());
         IndexMetadata index =
                 new IndexMetadata(INDEX_ID, "listings", generations, Map.of(REGION, activeGeneration), rebuild);
         Catalog catalog = new Catalog(++seqNo, history, topology, List.of(index), Settings.DEFAULTS);

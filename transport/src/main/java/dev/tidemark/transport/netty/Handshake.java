@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Handshake(String clusterId, String sourceNode, String destinationNode, Lane lane) {
     static final Duration TIMEOUT = Duration.ofSeconds(3);
-    private static final String PROTOCOL = "tidemark/4";
+    private static final String PROTOCOL = "tidemark/5";
 
     String toText() {
         return String.join(" ", PROTOCOL, clusterId, sourceNode, destinationNode, lane.name());
