@@ -9,6 +9,7 @@ import dev.tidemark.rig.workload.ListingIndex;
 import dev.tidemark.rig.workload.ParallelTasks;
 import dev.tidemark.rig.workload.Partition;
 import dev.tidemark.rig.workload.SearchGenerator;
+import dev.tidemark.rig.workload.SearchMix;
 import dev.tidemark.rig.workload.SearchQuery;
 import dev.tidemark.rig.workload.Seeds;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -93,7 +95,9 @@ final class AgreementCheck {
         SearchGenerator queries = new SearchGenerator(listings);
         Queue<String> differences = new ConcurrentLinkedQueue<>();
         ParallelTasks.runAll(SEARCH_COUNT, THREAD_COUNT, task -> {
-            String query = queries.createQuery(Seeds.createRandom(options.seed, QUERY_STREAM, task))
+            String query = queries.createQuery(
+                            SearchMix.createForWorkload(options.workload, false),
+                            Seeds.createRandom(options.seed, QUERY_STREAM, task))
                     .toJson();
             RestRequest request = RestRequest.create("POST", index.getPath("/_search"), query);
             findDifference(sendRequest(tidemark, request), sendRequest(peer, request))
@@ -127,11 +131,20 @@ final class AgreementCheck {
         if (!actualSources.equals(expectedSources)) {
             return Optional.of("the sources of " + actualSources.keySet() + " and " + expectedSources.keySet());
         }
-        JsonNode facet = expected.at("/aggregations/brands");
-        JsonNode buckets = actual.at("/aggregations/brands/buckets");
-        return facet.path("doc_count_error_upper_bound").asLong(0) == 0 && !buckets.equals(facet.path("buckets"))
-                ? Optional.of("buckets " + buckets + ", expected " + facet.path("buckets"))
+        JsonNode facets = expected.path("aggregations");
+        List<JsonNode> expectedBuckets = listBuckets(facets);
+        List<JsonNode> buckets = listBuckets(actual.path("aggregations"));
+        boolean exact =
+                facets.findValues("doc_count_error_upper_bound").stream().allMatch(bound -> bound.asLong(0) == 0);
+        return exact && !buckets.equals(expectedBuckets)
+                ? Optional.of("buckets " + buckets + ", expected " + expectedBuckets)
                 : Optional.empty();
+    }
+
+    private static List<JsonNode> listBuckets(JsonNode facets) {
+        return Stream.of("brands", "conditions", "prices")
+                .map(name -> facets.findPath(name).path("buckets"))
+                .toList();
     }
 
     private static List<String> listSortValues(JsonNode response) {

@@ -3,11 +3,13 @@ package dev.tidemark.rig.bench;
 import dev.tidemark.rig.client.CredentialOptions;
 import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.rig.workload.SearchQuery.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -97,6 +99,12 @@ public final class BenchOptions {
             paramLabel = "N",
             description = "Searches per second, in all. Default: ${DEFAULT-VALUE}.")
     int searchRate = 300;
+
+    @Option(
+            names = "--workload",
+            paramLabel = "standard|marketplace",
+            description = "The search mix. Default: standard.")
+    Workload workload = Workload.STANDARD;
 
     @Option(
             names = "--search-regions",
@@ -253,6 +261,9 @@ public final class BenchOptions {
                 List.of("auto", "home", "local").contains(rebuildSource),
                 "--rebuild-source must be auto, home or local");
         require(!openSearch || (rebuildAt == null && outageAt == null), "--opensearch excludes rebuilds and outages");
+        require(
+                workload == Workload.STANDARD || rebuildAt == null || rebuildMappingsFile != null,
+                "--workload marketplace with --rebuild-at needs --rebuild-mappings, because stemmed descriptions match other queries");
         require(!skipProbes || outageAt == null, "--skip-probes excludes --outage-at");
         SearchPhase.parsePhases(this);
     }
@@ -280,6 +291,7 @@ public final class BenchOptions {
         flags.put("seed", String.valueOf(seed));
         flags.put("write-rate", String.valueOf(writeRate));
         flags.put("search-rate", String.valueOf(searchRate));
+        flags.put("workload", workload.name().toLowerCase(Locale.ROOT));
         flags.put("search-regions", searchRegions.toString());
         flags.put("search-phases", searchPhases.toString());
         flags.put("skip-probes", String.valueOf(skipProbes));

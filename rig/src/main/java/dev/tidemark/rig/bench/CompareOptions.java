@@ -2,6 +2,7 @@ package dev.tidemark.rig.bench;
 
 import static dev.tidemark.rig.bench.BenchOptions.require;
 
+import dev.tidemark.rig.workload.SearchQuery.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +51,12 @@ public final class CompareOptions {
 
     @Option(names = "--search-rate", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int searchRate = 4_500;
+
+    @Option(
+            names = "--workload",
+            paramLabel = "standard|marketplace",
+            description = "The search mix. Default: standard.")
+    Workload workload = Workload.STANDARD;
 
     @Option(names = "--warm-up", paramLabel = "TIME", description = "Default: 60s.")
     Duration warmUp = Duration.ofSeconds(60);

@@ -126,6 +126,7 @@ record ComparedServer(
     BenchOptions createBenchOptions() {
         BenchOptions bench = new BenchOptions();
         bench.listingCount = options.listingCount;
+        bench.workload = options.workload;
         bench.seed = options.seed;
         bench.writeRate = options.getWriteRate();
         bench.searchRate = options.searchRate;

@@ -3,6 +3,8 @@ package dev.tidemark.rig.bench;
 import dev.tidemark.core.Json;
 import dev.tidemark.rig.bench.CompareOptions.Engine;
 import dev.tidemark.rig.workload.ParallelTasks;
+import dev.tidemark.rig.workload.SearchMix;
+import dev.tidemark.rig.workload.SearchQuery.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -56,38 +58,48 @@ public final class Comparison {
             IOUtils.close(servers);
         }
         IOUtils.rm(directory);
-        printReport(json, output);
+        printReport(json, options.workload, output);
         return json.valueStream()
                 .allMatch(part -> part.path("violations").asLong(0) == 0
                         && part.path("differences").asLong(0) == 0);
     }
 
-    private static void printReport(ObjectNode json, PrintWriter output) {
+    private static void printReport(ObjectNode json, Workload workload, PrintWriter output) {
         output.println(ROW_FORMAT.formatted("", "Tidemark", "OpenSearch", "ratio"));
         printRow(output, json, "CPU per write, per copy, us", "/writes/cpu_us");
         for (String mix : json.findPath("searches").propertyNames()) {
-            String pointer = "/searches/" + mix.replace("/", "~1") + "/cpu_us";
+            String pointer = getPointer(mix) + "/cpu_us";
             printRow(output, json, "CPU per search, " + mix + ", us", pointer);
         }
         for (String percentile : List.of("p50", "p99")) {
             String key = "/" + percentile + "_ms";
             printRow(output, json, "lag " + percentile + ", ms", "/lag" + key);
             printRow(output, json, "write acknowledgement " + percentile + ", ms", "/writes/latency" + key);
-            printRow(output, json, "search " + percentile + ", mix, ms", "/searches/mix/latency" + key);
-            printRow(output, json, "search " + percentile + ", unique, ms", "/searches/unique/latency" + key);
+            for (boolean uniqueOnly : List.of(false, true)) {
+                String mix = SearchMix.createForWorkload(workload, uniqueOnly).name();
+                printRow(
+                        output, json, "search " + percentile + ", " + mix + ", ms", getPointer(mix) + "/latency" + key);
+            }
         }
         printRow(output, json, "load, s", "/load/seconds");
         printRow(output, json, "violations", "/violations");
         output.println();
         if (json.has("tidemark")) {
             output.println("Tidemark's us per write: " + json.at("/tidemark/writes/cpu_us_by_role"));
-            output.println("Tidemark's us per search: " + json.at("/tidemark/searches/mix/cpu_us_by_role"));
+            output.println("Tidemark's us per search: "
+                    + json.at("/tidemark"
+                            + getPointer(
+                                    SearchMix.createForWorkload(workload, false).name()) + "/cpu_us_by_role"));
         }
         if (json.has("agreement")) {
             output.println("agreement: " + json.path("agreement"));
         }
         output.println(Json.MAPPER.writeValueAsString(json));
         output.flush();
+    }
+
+    private static String getPointer(String mix) {
+        return "/searches/" + mix.replace("/", "~1");
     }
 
     /** The ratio is OpenSearch's value over Tidemark's, so above 1 Tidemark is better. */

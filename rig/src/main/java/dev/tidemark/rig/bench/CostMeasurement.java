@@ -67,11 +67,12 @@ final class CostMeasurement {
         bench.warmUp = options.warmUp;
         bench.duration = Duration.ZERO;
         bench.compareRatio = COMPARE_RATIO;
+        SearchMix wholeMix = SearchMix.createForWorkload(options.workload, false);
         for (int round = 0; round < options.roundCount; round++) {
-            addRound(bench, SearchMix.STANDARD, SearchMix.UNIQUE);
+            addRound(bench, wholeMix, SearchMix.createForWorkload(options.workload, true));
         }
         for (int round = 0; round < options.classRoundCount; round++) {
-            for (Kind kind : Kind.values()) {
+            for (Kind kind : options.workload.listKinds()) {
                 addRound(bench, SearchMix.createForClass(kind, false), SearchMix.createForClass(kind, true));
             }
         }
@@ -87,7 +88,7 @@ final class CostMeasurement {
                         .set("latency", phase.path("searches"));
             }
         });
-        result.set("lag", phases.path(SearchMix.STANDARD.name()).path("lag"));
+        result.set("lag", phases.path(wholeMix.name()).path("lag"));
     }
 
     private static void addRound(BenchOptions bench, SearchMix withRepeats, SearchMix unique) {
@@ -95,7 +96,6 @@ final class CostMeasurement {
     }
 
     private static void addPhase(BenchOptions bench, SearchMix mix) {
-
         bench.searchPhases.add(mix.name() + ":" + PHASE_SECONDS + "s");
         bench.duration = bench.duration.plusSeconds(PHASE_SECONDS);
     }

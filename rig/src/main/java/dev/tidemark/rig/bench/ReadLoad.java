@@ -20,6 +20,7 @@ record ReadLoad(
         RestTarget target,
         ListingIndex index,
         SearchGenerator queries,
+        SearchMix defaultMix,
         ResponseChecker checker,
         Recorder recorder) {
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
@@ -37,7 +38,7 @@ record ReadLoad(
                 .runFiltered(
                         clock.getTotalDuration(),
                         runTime -> {
-                            SearchMix mix = SearchPhase.findMix(phases, runTime);
+                            SearchMix mix = SearchPhase.findMix(phases, runTime, defaultMix);
                             return mix.rateRatio() == 1 || random.nextDouble() < mix.rateRatio()
                                     ? Optional.of(createSearch(mix, checkRatio, random))
                                     : Optional.empty();
@@ -61,7 +62,7 @@ record ReadLoad(
         createSampleSchedule()
                 .run(
                         recorder.clock().getTotalDuration(),
-                        () -> createSearch(SearchMix.STANDARD, 1, random),
+                        () -> createSearch(defaultMix, 1, random),
                         (search, scheduledNanos) -> pendingRequests.track(monitor.sendRead(
                                 target,
                                 search.request(),

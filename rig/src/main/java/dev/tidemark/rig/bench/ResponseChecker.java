@@ -130,7 +130,7 @@ final class ResponseChecker implements AutoCloseable {
     /** Returns the first way in which {@code page} contradicts {@code query}, or an empty string. */
     private static String findQueryProblem(Page page, SearchQuery query) {
         long total = page.total().path("value").asLong(-1);
-        if (page.hits().size() != Math.min(SearchQuery.HIT_COUNT, total)) {
+        if (page.hits().size() != Math.clamp(total - query.from(), 0, SearchQuery.HIT_COUNT) || total < 0) {
             return page.hits().size() + " hits of a total of " + total;
         }
         if (page.hits().stream().map(Hit::id).distinct().count() < page.hits().size()) {
@@ -139,16 +139,16 @@ final class ResponseChecker implements AutoCloseable {
         double previousKey = Double.NEGATIVE_INFINITY;
         for (Hit hit : page.hits()) {
             Listing source = hit.source();
-            if (source == null || !query.matchesListing(source)) {
+            if (source == null || !query.hitPredicate().test(source)) {
                 return "hit " + hit.id() + " does not match";
             }
-            double key = query.getSortKey(source, hit.score() == null ? Double.NaN : hit.score());
-            if (Double.isNaN(key) || key < previousKey) {
+            double key = query.sort().key().applyAsDouble(source, hit.score() == null ? Double.NaN : hit.score());
+            if (Double.isNaN(key) || key < previousKey - query.sort().tolerance()) {
                 return "hit " + hit.id() + " is out of order";
             }
             previousKey = key;
         }
-        return query.kind() == SearchQuery.Kind.BRAND_FACET ? findFacetProblem(page, total) : "";
+        return query.hasBrandFacet() ? findFacetProblem(page, total) : "";
     }
 
     private static String findFacetProblem(Page page, long total) {

@@ -32,15 +32,15 @@ record SearchPhase(SearchMix mix, Window window) {
         return phases;
     }
 
-    /** Returns the standard mix outside of {@code phases}. */
-    static SearchMix findMix(List<SearchPhase> phases, long runTime) {
+    /** Returns {@code defaultMix} outside of {@code phases}. */
+    static SearchMix findMix(List<SearchPhase> phases, long runTime, SearchMix defaultMix) {
         int second = Measurements.toSecond(runTime);
         for (SearchPhase phase : phases) {
             if (second >= phase.window.fromSecond() && second < phase.window.toSecond()) {
                 return phase.mix;
             }
         }
-        return SearchMix.STANDARD;
+        return defaultMix;
     }
 
     /**

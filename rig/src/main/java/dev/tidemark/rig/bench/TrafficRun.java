@@ -8,6 +8,7 @@ import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.workload.ParallelTasks;
 import dev.tidemark.rig.workload.SearchGenerator;
+import dev.tidemark.rig.workload.SearchMix;
 import dev.tidemark.rig.workload.Seeds;
 import java.io.IOException;
 import java.time.Duration;
@@ -72,8 +73,14 @@ final class TrafficRun {
             String region, SearchGenerator queries, ResponseChecker checker, RestClient probeClient) {
         Assignment assignment = context.assignment();
         RegionMonitor monitor = new RegionMonitor(region, recorder, options);
-        ReadLoad reads =
-                new ReadLoad(monitor, context.openRegion(region), context.getIndex(), queries, checker, recorder);
+        ReadLoad reads = new ReadLoad(
+                monitor,
+                context.openRegion(region),
+                context.getIndex(),
+                queries,
+                SearchMix.createForWorkload(options.workload, false),
+                checker,
+                recorder);
         SplittableRandom searchRandom =
                 Seeds.createRandom(assignment.trafficSeed(), READ_STREAM, options.processIndex, region.hashCode());
         SplittableRandom sampleRandom = searchRandom.split();

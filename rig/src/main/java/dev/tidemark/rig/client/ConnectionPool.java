@@ -65,7 +65,7 @@ final class ConnectionPool {
     private int connectingCount;
     private long responseCount;
     private long nextConnectNanos = System.nanoTime() - CONNECT_BURST_COUNT * CONNECT_INTERVAL_NANOS;
-    private volatile boolean connectScheduled;
+    private boolean connectScheduled;
     private boolean closed;
 
     ConnectionPool(EventLoop loop, URI gateway, Credentials credentials, int connectionLimit) {
@@ -102,11 +102,6 @@ final class ConnectionPool {
         } catch (RejectedExecutionException e) {
             exchange.fail("the client is closed");
         }
-    }
-
-    /** Returns whether requests wait because connections are opened at the highest rate. */
-    boolean isBacklogged() {
-        return connectScheduled;
     }
 
     void close() {

@@ -1,5 +1,8 @@
 package dev.tidemark.rig.workload;
 
+import java.time.Instant;
+import org.apache.lucene.util.SloppyMath;
+
 /**
  * The {@code _source} of a listing.
  *
@@ -16,7 +19,19 @@ public record Listing(
         int price,
         String created,
         Location location) {
-    public record Location(double lat, double lon) {}
+    public record Location(double lat, double lon) {
+        double computeDistanceMeters(Location other) {
+            return SloppyMath.haversinMeters(lat, lon, other.lat, other.lon);
+        }
+
+        String toJson() {
+            return "{\"lat\":" + lat + ",\"lon\":" + lon + "}";
+        }
+    }
+
+    long parseCreatedMillis() {
+        return Instant.parse(created).toEpochMilli();
+    }
 
     public Listing withPrice(int newPrice) {
         return new Listing(title, description, category, brand, condition, seller, newPrice, created, location);

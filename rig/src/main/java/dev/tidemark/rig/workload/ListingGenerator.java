@@ -93,13 +93,25 @@ public final class ListingGenerator {
                 createTitle(text, category),
                 createText(text, category, text.nextInt(60, 111)),
                 formatCategory(category),
-                "brand-" + brandSampler.sampleRank(text),
-                CONDITIONS.get(text.nextInt(CONDITIONS.size())),
-                "seller-" + identity.nextInt(SELLER_COUNT),
+                sampleBrand(text),
+                sampleCondition(text),
+                sampleSeller(identity),
                 createPrice(id, revision),
                 Instant.ofEpochMilli(createdMillis).toString(),
                 new Listing.Location(
                         identity.nextInt(250_000, 600_000) / 1e4, identity.nextInt(-1_250_000, 300_000) / 1e4));
+    }
+
+    String sampleBrand(SplittableRandom random) {
+        return "brand-" + brandSampler.sampleRank(random);
+    }
+
+    static String sampleCondition(SplittableRandom random) {
+        return CONDITIONS.get(random.nextInt(CONDITIONS.size()));
+    }
+
+    static String sampleSeller(SplittableRandom random) {
+        return "seller-" + random.nextInt(SELLER_COUNT);
     }
 
     /** Returns a log-uniform price. */

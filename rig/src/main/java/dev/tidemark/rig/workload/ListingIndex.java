@@ -33,7 +33,7 @@ public record ListingIndex(String name) {
         return RestRequest.create("PUT", getPath(""), body);
     }
 
-    /** Returns a rebuild's body whose mapping stems descriptions. No search of the workload depends on that. */
+    /** Returns a rebuild's body whose mapping stems descriptions. No search of the standard mix depends on that. */
     public static ObjectNode createRebuildBody(int shardCount, @Nullable Integer replicaCount, String source) {
         ObjectNode body = createLayout(shardCount, replicaCount).put("source", source);
         body.withObject("/mappings/properties/description").put("analyzer", "english");

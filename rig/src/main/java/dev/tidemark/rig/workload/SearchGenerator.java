@@ -5,6 +5,8 @@ import static dev.tidemark.rig.workload.ListingGenerator.YEAR_MILLIS;
 
 import dev.tidemark.rig.workload.SearchQuery.Kind;
 import dev.tidemark.rig.workload.SearchQuery.Range;
+import dev.tidemark.rig.workload.SearchQuery.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,7 +20,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
 /**
- * The search mix. Half of all searches come by Zipf(1.0) rank from a pool of a million; the others carry a random
+ * The search mixes. Half of all searches come by Zipf(1.0) rank from a pool of a million; the others carry a random
  * price or date range and never repeat. Words come from loaded titles, less the 100 most frequent. Immutable.
  */
 public final class SearchGenerator {
@@ -33,13 +35,15 @@ public final class SearchGenerator {
     /** Each class has its own part of the pool; otherwise the classes of a few top ranks would skew the mix. */
     private final Map<Kind, ZipfSampler> poolSamplers = new EnumMap<>(Kind.class);
 
-    private final List<Kind> kindsByPercentile = new ArrayList<>();
+    private final Map<Workload, List<Kind>> kindsByPercentile = new EnumMap<>(Workload.class);
 
     public SearchGenerator(ListingGenerator listings) {
         this.listings = listings;
         for (Kind kind : Kind.values()) {
             poolSamplers.put(kind, new ZipfSampler(POOL_SIZE / 100 * kind.percent, 1.0));
-            kindsByPercentile.addAll(Collections.nCopies(kind.percent, kind));
+            kindsByPercentile
+                    .computeIfAbsent(kind.workload, _ -> new ArrayList<>())
+                    .addAll(Collections.nCopies(kind.percent, kind));
         }
         Map<String, Integer> wordCounts = new HashMap<>();
         for (int id = 0; id < TITLE_SAMPLE_SIZE; id++) {
@@ -65,7 +69,9 @@ public final class SearchGenerator {
     }
 
     public SearchQuery createQuery(SearchMix mix, SplittableRandom random) {
-        Kind kind = mix.kind() != null ? mix.kind() : kindsByPercentile.get(random.nextInt(100));
+        Kind kind = mix.kind() != null
+                ? mix.kind()
+                : Objects.requireNonNull(kindsByPercentile.get(mix.workload())).get(random.nextInt(100));
         if (mix.uniqueOnly() || random.nextBoolean()) {
             return createQuery(kind, false, random);
         }
@@ -77,7 +83,11 @@ public final class SearchGenerator {
     }
 
     private SearchQuery createQuery(Kind kind, boolean repeated, SplittableRandom random) {
-        int wordCount = kind == Kind.TWO_WORDS_BY_SCORE ? 2 : kind == Kind.CATEGORY_BY_DATE ? 0 : 1;
+        int wordCount = switch (kind) {
+            case TWO_WORDS_BY_SCORE -> 2;
+            case CATEGORY_BY_DATE -> 0;
+            default -> kind.workload == Workload.STANDARD ? 1 : MarketplaceQueries.sampleWordCount(random);
+        };
         long id;
         List<String> words;
         do {
@@ -88,15 +98,43 @@ public final class SearchGenerator {
                     .toList());
         } while (words.size() < wordCount);
         Collections.shuffle(words, random);
+        List<String> chosenWords = words.subList(0, wordCount);
+        return kind.workload == Workload.STANDARD
+                ? createStandardQuery(kind, repeated, id, chosenWords, random)
+                : new MarketplaceQueries(listings, listings.createListing(id, 0), chosenWords, repeated, random)
+                        .createQuery(kind);
+    }
+
+    private SearchQuery createStandardQuery(
+            Kind kind, boolean repeated, long id, List<String> words, SplittableRandom random) {
         boolean byPrice = kind == Kind.WORD_BY_PRICE || (kind == Kind.TWO_WORDS_BY_SCORE && random.nextBoolean());
         boolean byCategory = kind == Kind.CATEGORY_BY_DATE || (kind == Kind.TWO_WORDS_BY_SCORE && !byPrice);
+        List<Clause> filters = new ArrayList<>();
+        if (byCategory) {
+            filters.add(Clause.createCategory(listings.getCategory(id)));
+        }
+        if (byPrice) {
+            filters.add(Clause.createPriceRange(createPriceRange(listings.createPrice(id, 0), repeated, random)));
+        } else if (!repeated) {
+            filters.add(Clause.createDateRange(createDateRange(random)));
+        }
+        Clause query = Clause.createBool(
+                words.isEmpty() ? List.of() : List.of(Clause.createTitleMatch(words)), filters, List.of());
+        HitSort sort = switch (kind) {
+            case WORD_BY_DATE, CATEGORY_BY_DATE -> HitSort.DATE;
+            case WORD_BY_PRICE -> HitSort.PRICE;
+            default -> HitSort.SCORE;
+        };
+        boolean faceted = kind == Kind.BRAND_FACET;
         return new SearchQuery(
                 kind,
                 repeated,
-                List.copyOf(words.subList(0, wordCount)),
-                byCategory ? listings.getCategory(id) : null,
-                byPrice ? createPriceRange(listings.createPrice(id, 0), repeated, random) : null,
-                byPrice || repeated ? null : createDateRange(random));
+                query.json(),
+                query.predicate(),
+                sort,
+                0,
+                faceted ? ",\"aggs\":{" + MarketplaceQueries.BRAND_FACET + "}" : "",
+                faceted);
     }
 
     private List<String> splitTitle(long id) {
@@ -104,7 +142,7 @@ public final class SearchGenerator {
     }
 
     /** Returns a range that contains {@code price}. */
-    private static Range createPriceRange(int price, boolean round, SplittableRandom random) {
+    static Range createPriceRange(int price, boolean round, SplittableRandom random) {
         int upperIndex = 1;
         while (ROUND_PRICES[upperIndex] < price) {
             upperIndex++;
@@ -116,8 +154,14 @@ public final class SearchGenerator {
                 : new Range(random.nextInt(min / 2, price + 1), random.nextInt(max, 2 * max));
     }
 
+    /** Returns a range with the last 7, 30 or 90 days of the loaded listings, and every new one. */
+    static Range createRecentDateRange(SplittableRandom random) {
+        Duration age = Duration.ofDays(List.of(7, 30, 90).get(random.nextInt(3)));
+        return new Range(LOAD_EPOCH_MILLIS - age.toMillis(), LOAD_EPOCH_MILLIS + YEAR_MILLIS);
+    }
+
     /** Returns a range that starts in the older half of the loaded listings and includes every new one. */
-    private static Range createDateRange(SplittableRandom random) {
+    static Range createDateRange(SplittableRandom random) {
         return new Range(
                 LOAD_EPOCH_MILLIS - random.nextLong(YEAR_MILLIS / 2, YEAR_MILLIS), LOAD_EPOCH_MILLIS + YEAR_MILLIS);
     }

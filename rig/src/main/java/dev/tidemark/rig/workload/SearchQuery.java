@@ -1,37 +1,60 @@
 package dev.tidemark.rig.workload;
 
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * One search of the workload. Words and categories contain no character that JSON escapes.
+ * One search of a workload, with what a checker needs to judge its hits.
  *
  * @param repeated true if drawn from the pool, false if it never repeats
+ * @param hitPredicate false for a listing that must not be a hit
+ * @param otherMembers further members of the request as JSON, each with a leading comma
+ * @param hasBrandFacet whether the response has an aggregation {@code brands} whose counts add up to the total
  */
 public record SearchQuery(
         Kind kind,
         boolean repeated,
-        List<String> titleWords,
-        @Nullable String category,
-        @Nullable Range prices,
-        @Nullable Range createdMillis) {
+        String queryJson,
+        Predicate<Listing> hitPredicate,
+        HitSort sort,
+        int from,
+        String otherMembers,
+        boolean hasBrandFacet) {
     public static final int HIT_COUNT = 24;
 
-    /** The query classes, with their share of all searches. */
-    public enum Kind {
-        TWO_WORDS_BY_SCORE(45),
-        WORD_BY_DATE(20),
-        CATEGORY_BY_DATE(20),
-        WORD_BY_PRICE(10),
-        BRAND_FACET(5);
+    public enum Workload {
+        STANDARD,
+        MARKETPLACE;
 
+        public List<Kind> listKinds() {
+            return Stream.of(Kind.values())
+                    .filter(kind -> kind.workload == this)
+                    .toList();
+        }
+    }
+
+    /** The query classes, with their share of their workload's searches. */
+    public enum Kind {
+        TWO_WORDS_BY_SCORE(Workload.STANDARD, 45),
+        WORD_BY_DATE(Workload.STANDARD, 20),
+        CATEGORY_BY_DATE(Workload.STANDARD, 20),
+        WORD_BY_PRICE(Workload.STANDARD, 10),
+        BRAND_FACET(Workload.STANDARD, 5),
+        TEXT_AND(Workload.MARKETPLACE, 25),
+        TEXT_OR(Workload.MARKETPLACE, 15),
+        FUNCTION_SCORE(Workload.MARKETPLACE, 15),
+        TEXT_SORTED(Workload.MARKETPLACE, 10),
+        GEO(Workload.MARKETPLACE, 10),
+        BROWSE(Workload.MARKETPLACE, 15),
+        FACETS(Workload.MARKETPLACE, 10);
+
+        final Workload workload;
         final int percent;
 
-        Kind(int percent) {
+        Kind(Workload workload, int percent) {
+            this.workload = workload;
             this.percent = percent;
         }
 
@@ -41,54 +64,14 @@ public record SearchQuery(
     }
 
     /** Both bounds are inclusive. */
-    public record Range(long min, long max) {
+    record Range(long min, long max) {
         boolean containsValue(long value) {
             return value >= min && value <= max;
         }
     }
 
     public String toJson() {
-        List<String> filters = new ArrayList<>();
-        if (category != null) {
-            filters.add("{\"term\":{\"category\":\"" + category + "\"}}");
-        }
-        if (prices != null) {
-            filters.add("{\"range\":{\"price\":{\"gte\":" + prices.min() + ",\"lte\":" + prices.max() + "}}}");
-        }
-        if (createdMillis != null) {
-            filters.add("{\"range\":{\"created\":{\"gte\":\"" + Instant.ofEpochMilli(createdMillis.min())
-                    + "\",\"lte\":\"" + Instant.ofEpochMilli(createdMillis.max()) + "\"}}}");
-        }
-        String match = titleWords.isEmpty()
-                ? ""
-                : "{\"match\":{\"title\":{\"query\":\"" + String.join(" ", titleWords) + "\",\"operator\":\"and\"}}}";
-        String suffix = switch (kind) {
-            case TWO_WORDS_BY_SCORE -> "";
-            case WORD_BY_DATE, CATEGORY_BY_DATE -> ",\"sort\":[{\"created\":\"desc\"}]";
-            case WORD_BY_PRICE -> ",\"sort\":[{\"price\":\"asc\"}]";
-            case BRAND_FACET -> ",\"aggs\":{\"brands\":{\"terms\":{\"field\":\"brand\"}}}";
-        };
-        return "{\"size\":" + HIT_COUNT + ",\"query\":{\"bool\":{\"must\":[" + match + "],\"filter\":["
-                + String.join(",", filters) + "]}}" + suffix + "}";
-    }
-
-    public boolean matchesListing(Listing listing) {
-        return Arrays.asList(listing.title().split(" ", -1)).containsAll(titleWords)
-                && (category == null || category.equals(listing.category()))
-                && (prices == null || prices.containsValue(listing.price()))
-                && (createdMillis == null || createdMillis.containsValue(getCreatedMillis(listing)));
-    }
-
-    /** Returns a value that must not decrease from one hit to the next. */
-    public double getSortKey(Listing listing, double score) {
-        return switch (kind) {
-            case TWO_WORDS_BY_SCORE, BRAND_FACET -> -score;
-            case WORD_BY_DATE, CATEGORY_BY_DATE -> (double) -getCreatedMillis(listing);
-            case WORD_BY_PRICE -> listing.price();
-        };
-    }
-
-    private static long getCreatedMillis(Listing listing) {
-        return Instant.parse(listing.created()).toEpochMilli();
+        return "{\"size\":" + HIT_COUNT + (from > 0 ? ",\"from\":" + from : "") + ",\"query\":" + queryJson
+                + sort.json() + otherMembers + "}";
     }
 }

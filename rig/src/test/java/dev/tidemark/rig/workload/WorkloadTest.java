@@ -13,6 +13,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WorkloadTest {
     private static final ListingGenerator LISTINGS = new ListingGenerator(7, 1_000_000);
@@ -78,14 +80,16 @@ class WorkloadTest {
         assertThat(generator.getRequestsPerSecond()).isCloseTo(3270, within(0.01));
     }
 
-    @Test
-    void searchesFollowTheMixAndOnlyThePoolRepeats() {
+    @ParameterizedTest
+    @EnumSource
+    void searchesFollowTheMixAndOnlyThePoolRepeats(SearchQuery.Workload workload) {
         SearchGenerator generator = new SearchGenerator(LISTINGS);
         SplittableRandom random = new SplittableRandom(1);
-        List<SearchQuery> queries = Stream.generate(() -> generator.createQuery(random))
+        List<SearchQuery> queries = Stream.generate(
+                        () -> generator.createQuery(SearchMix.createForWorkload(workload, false), random))
                 .limit(100_000)
                 .toList();
-        for (SearchQuery.Kind kind : SearchQuery.Kind.values()) {
+        for (SearchQuery.Kind kind : workload.listKinds()) {
             assertThat(queries.stream().filter(query -> query.kind() == kind).count())
                     .isCloseTo(kind.percent * 1000L, withinPercentage(5));
         }
@@ -94,7 +98,11 @@ class WorkloadTest {
                 .map(SearchQuery::toJson)
                 .toList();
         assertThat(unique).hasSizeBetween(49_000, 51_000).doesNotHaveDuplicates();
-        assertThat(queries.stream().filter(SearchQuery::repeated).distinct().count())
+        assertThat(queries.stream()
+                        .filter(SearchQuery::repeated)
+                        .map(SearchQuery::toJson)
+                        .distinct()
+                        .count())
                 .isLessThan(25_000);
     }
 
