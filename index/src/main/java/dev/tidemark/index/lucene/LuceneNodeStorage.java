@@ -35,6 +35,7 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final Path path;
     private final IndexMetrics metrics;
     private final MergeSpace mergeSpace;
+    private final MappingBudget mappingBudget;
     private final IOFunction<Path, Directory> directoryFactory;
     private final long bufferBudgetBytes = Runtime.getRuntime().maxMemory() / 8;
 
@@ -54,6 +55,15 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     /** Creates a storage that opens each of its Lucene directories with {@code directoryFactory}. */
     public LuceneNodeStorage(Path path, IndexMetrics metrics, IOFunction<Path, Directory> directoryFactory) {
+        this(path, metrics, directoryFactory, new MappingBudget(MappingBudget.readProcessLimit()));
+    }
+
+    LuceneNodeStorage(
+            Path path,
+            IndexMetrics metrics,
+            IOFunction<Path, Directory> directoryFactory,
+            MappingBudget mappingBudget) {
+        this.mappingBudget = mappingBudget;
         this.path = path;
         this.metrics = metrics;
         this.directoryFactory = directoryFactory;
@@ -122,6 +132,10 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     void warmSegments(ShardId shard, List<LeafReader> segments) {
         segmentWarmer.warmSegments(shard, segments);
+    }
+
+    MappingBudget getMappingBudget() {
+        return mappingBudget;
     }
 
     MergeSpace getMergeSpace() {

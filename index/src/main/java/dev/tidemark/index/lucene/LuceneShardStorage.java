@@ -135,7 +135,7 @@ final class LuceneShardStorage implements ShardStorage {
             BufferSegment buffer = new BufferSegment(Schema.of(layout), new Vocabularies(), null);
             // The commit's state already names any document that cannot be indexed.
             BufferedRecordFile.readRecords(directory, shard.indexId(), put -> buffer.addDocument(put, (_, _) -> {}));
-            DirectoryReader reader = DirectoryReader.open(directory);
+            DirectoryReader reader = node.getMappingBudget().reserveMappings(DirectoryReader.open(directory));
             List<LeafReader> leaves = new ArrayList<>(LuceneSnapshot.listLeaves(reader));
             node.warmSegments(shard, leaves);
             if (buffer.getLiveCount() > 0) {

@@ -86,7 +86,8 @@ final class LuceneWriter implements ShardWriter {
         this.unindexedDocumentError = unindexedDocumentError;
         metrics = node.getMetrics();
         directory = new ScratchDirectory(node.openDirectory(path));
-        mergePolicy = new ShardMergePolicy(node.getMergeSpace()::getFreeBytes);
+        mergePolicy = new ShardMergePolicy(
+                node.getMergeSpace()::getFreeBytes, node.getMappingBudget()::requiresCompoundFiles);
         IndexWriterConfig config = WriterConfigs.createConfig(
                 schema,
                 mergePolicy,
@@ -145,7 +146,7 @@ final class LuceneWriter implements ShardWriter {
 
     /** Warms the segments of the commit that this writer starts from. The writer's reader pool keeps them open. */
     void warmInitialSegments() throws IOException {
-        try (DirectoryReader reader = DirectoryReader.open(writer)) {
+        try (DirectoryReader reader = node.getMappingBudget().reserveMappings(DirectoryReader.open(writer))) {
             warmSegments(LuceneSnapshot.listLeaves(reader));
         }
     }
@@ -217,7 +218,7 @@ final class LuceneWriter implements ShardWriter {
             buffered = new BufferedIndex(
                     writer,
                     schema,
-                    () -> trackReader(DirectoryReader.open(writer)),
+                    () -> trackReader(node.getMappingBudget().reserveMappings(DirectoryReader.open(writer))),
                     this::warmSegments,
                     this::reportUnindexed);
         }

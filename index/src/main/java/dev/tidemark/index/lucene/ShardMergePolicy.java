@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.lucene.index.MergeTrigger;
 import org.apache.lucene.index.SegmentCommitInfo;
@@ -35,6 +36,7 @@ final class ShardMergePolicy extends TieredMergePolicy {
     private static final double MIN_LOW_SPACE_LIMIT_MEGABYTES = 256;
 
     private final LongSupplier freeBytes;
+    private final BooleanSupplier requiresCompoundFiles;
     private final double segmentsPerTier = getSegmentsPerTier();
 
     /** Random, because all replicas of an index receive deletions at one rate, and would merge at the same time. */
@@ -42,10 +44,15 @@ final class ShardMergePolicy extends TieredMergePolicy {
 
     private volatile boolean backfilling;
 
-    ShardMergePolicy(LongSupplier freeBytes) {
+    ShardMergePolicy(LongSupplier freeBytes, BooleanSupplier requiresCompoundFiles) {
+        this.requiresCompoundFiles = requiresCompoundFiles;
         this.freeBytes = freeBytes;
         setFloorSegmentMB(FLOOR_SEGMENT_MEGABYTES);
-        setNoCFSRatio(0);
+    }
+
+    @Override
+    public boolean useCompoundFile(SegmentInfos segments, SegmentCommitInfo newSegment, MergeContext context) {
+        return requiresCompoundFiles.getAsBoolean();
     }
 
     void setBackfilling(boolean backfilling) {

@@ -38,7 +38,7 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
         for (int index = 0; index <= 20; index++) {
             segments.add(createSegment("_" + index, index == 0 ? 1_000 : 100));
         }
-        ShardMergePolicy policy = new ShardMergePolicy(() -> freeMegabytes << 20);
+        ShardMergePolicy policy = new ShardMergePolicy(() -> freeMegabytes << 20, () -> false);
         policy.setBackfilling(backfilling);
         MergePolicy.MergeSpecification specification = policy.findMerges(MergeTrigger.EXPLICIT, segments, this);
         return specification == null
