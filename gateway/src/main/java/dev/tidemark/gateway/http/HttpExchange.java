@@ -142,7 +142,7 @@ final class HttpExchange {
     void rejectRequest(RestResponse rejection) {
         admission = null;
         releaseBudget();
-        response.complete(format.formatResponse(rejection));
+        response.complete(format.formatResponse(rejection, _ -> {}));
     }
 
     /** Starts the handler if the request is complete, and neither started nor rejected. */
@@ -172,13 +172,25 @@ final class HttpExchange {
             RestResponse plain = reserveResponse(
                     share, failure == null ? value : RestResponse.ofError(RestResponse.toApiException(failure)));
             if (format.changesBody(plain)) {
-                CompletableFuture.supplyAsync(() -> format.formatResponse(plain), environment.workers())
+                CompletableFuture.supplyAsync(() -> formatResponse(share, plain), environment.workers())
                         .exceptionally(formatFailure -> plain)
                         .thenAccept(response::complete);
             } else {
                 response.complete(plain);
             }
         });
+    }
+
+    /** If the formatted body does not fit, a read fails. Another request has taken effect, so it gets {@code plain}. */
+    private RestResponse formatResponse(RequestBudget.Reservation share, RestResponse plain) {
+        RestResponse result;
+        try {
+            result = format.formatResponse(plain, share::reserveBytes);
+        } catch (ApiException e) {
+            result = access == Access.READ && plain.status() < 400 ? RestResponse.ofError(e) : plain;
+        }
+        share.setBytes(result.body().length);
+        return result;
     }
 
     /** A read has no effect, so a response that does not fit is dropped: its client may never collect it. */

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.http;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.index.search.SourceFilter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -10,6 +11,9 @@ import tools.jackson.core.filter.TokenFilter;
 
 /** Includes or excludes the JSON properties that match {@code filter_path} patterns. Immutable. */
 final class PathFilter extends TokenFilter {
+    /** Each property of the response can be compared with every segment. */
+    private static final int MAX_SEGMENT_COUNT = 1024;
+
     /** The segments of each pattern that remain to be matched below the current property. */
     private final Set<List<String>> patterns;
 
@@ -22,6 +26,13 @@ final class PathFilter extends TokenFilter {
 
     /** Returns the filters of a {@code filter_path} value, in the order in which they apply. */
     static List<PathFilter> parseFilters(String filterPath) {
+        if (filterPath
+                        .chars()
+                        .filter(character -> character == ',' || character == '.')
+                        .count()
+                >= MAX_SEGMENT_COUNT) {
+            throw ApiException.illegalArgument("[filter_path] has more than " + MAX_SEGMENT_COUNT + " path segments");
+        }
         List<PathFilter> filters = new ArrayList<>();
         for (boolean inclusive : new boolean[] {false, true}) {
             Set<List<String>> patterns = new LinkedHashSet<>();

@@ -1,13 +1,16 @@
 package dev.tidemark.gateway.http;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.index.search.ReservingOutput;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -15,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.filter.FilteringGeneratorDelegate;
 import tools.jackson.core.filter.TokenFilter;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
 
 /** How the client asked for the response body: filtered, indented, compressed. */
@@ -24,6 +29,9 @@ record ResponseFormat(List<PathFilter> filters, boolean pretty, boolean gzip) {
     static final ResponseFormat PLAIN = new ResponseFormat(List.of(), false, false);
 
     private static final int MIN_GZIP_BYTES = 1024;
+    private static final long MAX_INDENTATION_BYTES = 64 << 20;
+    private static final ObjectReader READER =
+            Json.MAPPER.reader().without(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
     private static final Pattern ACCEPTS_GZIP = Pattern.compile("(?i)\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
 
     static ResponseFormat parse(HttpRequest head, Map<String, String> parameters) {
@@ -39,28 +47,43 @@ record ResponseFormat(List<PathFilter> filters, boolean pretty, boolean gzip) {
         return pretty || !filters.isEmpty() || (gzip && response.body().length >= MIN_GZIP_BYTES);
     }
 
-    RestResponse formatResponse(RestResponse response) {
+    /** {@code memoryReserver} receives the bytes of heap that formatting is about to use, and may throw. */
+    RestResponse formatResponse(RestResponse response, LongConsumer memoryReserver) {
+        LongConsumer onWrite = byteCount -> memoryReserver.accept(byteCount * ReservingOutput.HEAP_BYTES_PER_BYTE);
         byte[] body = response.body();
         if (response.contentType().equals(RestResponse.JSON_TYPE)) {
             // Errors are not filtered, so that a filter for the expected result cannot hide them.
             for (PathFilter filter : response.status() < 400 ? filters : List.<PathFilter>of()) {
-                body = copyJson(body, Json.MAPPER.writer(), filter).toByteArray();
+                body = copyJson(body, Json.MAPPER.writer(), filter, onWrite).toByteArray();
                 body = body.length == 0 ? new byte[] {'{', '}'} : body;
             }
             if (pretty) {
-                ByteArrayOutputStream indented = copyJson(body, Json.MAPPER.writerWithDefaultPrettyPrinter(), null);
-                indented.write('\n');
-                body = indented.toByteArray();
+                body = indentBody(body, onWrite);
             }
         }
         return gzip && body.length >= MIN_GZIP_BYTES
-                ? response.withBody(compressBody(body)).withHeader("Content-Encoding", "gzip")
+                ? response.withBody(compressBody(body, onWrite)).withHeader("Content-Encoding", "gzip")
                 : response.withBody(body);
     }
 
-    private static ByteArrayOutputStream copyJson(byte[] json, ObjectWriter writer, @Nullable PathFilter filter) {
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try (JsonParser parser = Json.MAPPER.createParser(json);
+    /** Indentation grows with the nesting depth, so it can be a thousand times the size of {@code body}. */
+    private static byte[] indentBody(byte[] body, LongConsumer onWrite) {
+        AtomicLong addedByteCount = new AtomicLong(-body.length);
+        ReservingOutput output = copyJson(body, Json.MAPPER.writerWithDefaultPrettyPrinter(), null, byteCount -> {
+            if (addedByteCount.addAndGet(byteCount) > MAX_INDENTATION_BYTES) {
+                throw ApiException.illegalArgument(
+                        "[pretty] adds more than " + MAX_INDENTATION_BYTES + " bytes to the response; omit it");
+            }
+            onWrite.accept(byteCount);
+        });
+        output.write('\n');
+        return output.toByteArray();
+    }
+
+    private static ReservingOutput copyJson(
+            byte[] json, ObjectWriter writer, @Nullable PathFilter filter, LongConsumer onWrite) {
+        ReservingOutput output = new ReservingOutput(onWrite);
+        try (JsonParser parser = READER.createParser(json);
                 JsonGenerator unfiltered = writer.createGenerator(output)) {
             JsonGenerator generator = filter == null
                     ? unfiltered
@@ -80,8 +103,8 @@ record ResponseFormat(List<PathFilter> filters, boolean pretty, boolean gzip) {
         return output;
     }
 
-    private static byte[] compressBody(byte[] body) {
-        ByteArrayOutputStream output = new ByteArrayOutputStream(body.length / 3);
+    private static byte[] compressBody(byte[] body, LongConsumer onWrite) {
+        ReservingOutput output = new ReservingOutput(onWrite);
         try (GZIPOutputStream gzipOutput = new GZIPOutputStream(output, 8192) {
             {
                 def.setLevel(Deflater.BEST_SPEED);

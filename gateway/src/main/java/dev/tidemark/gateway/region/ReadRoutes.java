@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that search and get documents. {@link ReadOperations} checks their parameters and bodies. */
@@ -19,12 +20,20 @@ public final class ReadRoutes {
 
     private interface BodyRead {
         CompletableFuture<ReadResponse> executeRead(
-                @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand);
+                @Nullable String indexName,
+                Map<String, String> parameters,
+                byte[] body,
+                FreshnessDemand demand,
+                LongConsumer memoryReserver);
     }
 
     private interface DocumentRead {
         CompletableFuture<ReadResponse> executeRead(
-                String indexName, String id, Map<String, String> parameters, FreshnessDemand demand);
+                String indexName,
+                String id,
+                Map<String, String> parameters,
+                FreshnessDemand demand,
+                LongConsumer memoryReserver);
     }
 
     private final ReadOperations operations;
@@ -57,7 +66,8 @@ public final class ReadRoutes {
                                     request.findIndexName(),
                                     selectParameters(request),
                                     request.getBody(),
-                                    protocol.parseDemand(request)));
+                                    protocol.parseDemand(request),
+                                    request::reserveMemory));
                 })
                 .withBody();
     }
@@ -73,7 +83,8 @@ public final class ReadRoutes {
                                 request.getIndexName(),
                                 request.getPathVariable("{id}"),
                                 selectParameters(request),
-                                protocol.parseDemand(request))));
+                                protocol.parseDemand(request),
+                                request::reserveMemory)));
     }
 
     private static Map<String, String> selectParameters(RestRequest request) {

@@ -16,7 +16,7 @@ final class MultiSearchOperation {
     private final ReadTask task;
     private final ReadSession session;
     private final SearchLimits limits;
-    private final AtomicLong hitByteCount = new AtomicLong();
+    private final AtomicLong responseByteCount = new AtomicLong();
 
     MultiSearchOperation(List<Search> searches, ReadTask task, ReadSession session, SearchLimits limits) {
         this.searches = searches;
@@ -33,15 +33,18 @@ final class MultiSearchOperation {
         List<CompletableFuture<ResponseWriter>> items =
                 searches.stream().map(this::executeItem).toList();
         return CompletableFuture.allOf(items.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> point -> {
-                    byte[] body = JsonOutput.writeObject(output -> {
-                        output.getGenerator()
-                                .writeNumberProperty("took", task.getElapsedMillis())
-                                .writeArrayPropertyStart("responses");
-                        items.forEach(item -> output.writeRawValue(
-                                item.join().writeResponse(point).body()));
-                        output.getGenerator().writeEndArray();
-                    });
+                .thenApply(_ -> (point, memoryReserver) -> {
+                    byte[] body = JsonOutput.writeObject(
+                            output -> {
+                                output.getGenerator()
+                                        .writeNumberProperty("took", task.getElapsedMillis())
+                                        .writeArrayPropertyStart("responses");
+                                items.forEach(item -> output.writeRawValue(item.join()
+                                        .writeResponse(point, memoryReserver)
+                                        .body()));
+                                output.getGenerator().writeEndArray();
+                            },
+                            memoryReserver);
                     return new ReadResponse(
                             200,
                             body,
@@ -53,7 +56,8 @@ final class MultiSearchOperation {
 
     private CompletableFuture<ResponseWriter> executeItem(Search search) {
         return CompletableFuture.completedFuture(search)
-                .thenCompose(_ -> new SearchOperation(search, task, session, limits, hitByteCount).executeSearch(false))
+                .thenCompose(
+                        _ -> new SearchOperation(search, task, session, limits, responseByteCount).executeSearch(false))
                 .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof ApiException error
                         ? CompletableFuture.completedFuture(ResponseWriter.createErrorWriter(search.indexName(), error))
                         // Any other failure makes the region reader repeat the whole read at a newer point.

@@ -22,13 +22,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The read endpoints. Thread-safe and non-blocking. An error that occurs at a read point is a response; a malformed
  * request, or the lack of a read point, fails the future with an {@link ApiException}. Cancelling the future stops the
- * work on the index nodes.
+ * work on the index nodes. A {@code memoryReserver} receives the bytes of heap that the response is about to take, and
+ * refuses them with an {@link ApiException}.
  */
 public final class ReadOperations {
     /** A read continues on the transport's threads, which also carry the heartbeats, unless its body is larger. */
@@ -53,24 +55,38 @@ public final class ReadOperations {
     }
 
     public CompletableFuture<ReadResponse> search(
-            @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
+            @Nullable String indexName,
+            Map<String, String> parameters,
+            byte[] body,
+            FreshnessDemand demand,
+            LongConsumer memoryReserver) {
         return executeRead(
                 demand,
+                memoryReserver,
                 selectExecutor(body),
                 () -> createSearchRead(ReadRequests.parseSearch(indexName, parameters, body)));
     }
 
     public CompletableFuture<ReadResponse> count(
-            @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
+            @Nullable String indexName,
+            Map<String, String> parameters,
+            byte[] body,
+            FreshnessDemand demand,
+            LongConsumer memoryReserver) {
         return executeRead(
                 demand,
+                memoryReserver,
                 selectExecutor(body),
                 () -> createSearchRead(ReadRequests.parseCount(indexName, parameters, body)));
     }
 
     public CompletableFuture<ReadResponse> multiSearch(
-            @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
-        return executeRead(demand, selectExecutor(body), () -> {
+            @Nullable String indexName,
+            Map<String, String> parameters,
+            byte[] body,
+            FreshnessDemand demand,
+            LongConsumer memoryReserver) {
+        return executeRead(demand, memoryReserver, selectExecutor(body), () -> {
             List<Search> searches = ReadRequests.parseMultiSearch(indexName, parameters, body);
             return new Read(
                     searches.getFirst().indexName(),
@@ -79,8 +95,12 @@ public final class ReadOperations {
     }
 
     public CompletableFuture<ReadResponse> multiGet(
-            @Nullable String indexName, Map<String, String> parameters, byte[] body, FreshnessDemand demand) {
-        return executeRead(demand, workers, () -> {
+            @Nullable String indexName,
+            Map<String, String> parameters,
+            byte[] body,
+            FreshnessDemand demand,
+            LongConsumer memoryReserver) {
+        return executeRead(demand, memoryReserver, workers, () -> {
             List<Item> items = ReadRequests.parseMultiGet(indexName, parameters, body);
             return createLookupRead(
                     items,
@@ -98,8 +118,12 @@ public final class ReadOperations {
     }
 
     public CompletableFuture<ReadResponse> getDocument(
-            String indexName, String id, Map<String, String> parameters, FreshnessDemand demand) {
-        return executeRead(demand, parameters.isEmpty() ? Runnable::run : workers, () -> {
+            String indexName,
+            String id,
+            Map<String, String> parameters,
+            FreshnessDemand demand,
+            LongConsumer memoryReserver) {
+        return executeRead(demand, memoryReserver, parameters.isEmpty() ? Runnable::run : workers, () -> {
             Item item = new Item(indexName, id, ReadRequests.parseGetParameters(parameters));
             return createLookupRead(List.of(item), lookup -> {
                 Put document = lookup.findDocument(item);
@@ -111,8 +135,12 @@ public final class ReadOperations {
 
     /** Returns the bare source, so only the headers report the read point. */
     public CompletableFuture<ReadResponse> getSource(
-            String indexName, String id, Map<String, String> parameters, FreshnessDemand demand) {
-        return executeRead(demand, parameters.isEmpty() ? Runnable::run : workers, () -> {
+            String indexName,
+            String id,
+            Map<String, String> parameters,
+            FreshnessDemand demand,
+            LongConsumer memoryReserver) {
+        return executeRead(demand, memoryReserver, parameters.isEmpty() ? Runnable::run : workers, () -> {
             Item item = new Item(indexName, id, ReadRequests.parseGetParameters(parameters));
             if (!item.source().enabled()) {
                 throw new ApiException(
@@ -128,7 +156,7 @@ public final class ReadOperations {
                             "resource_not_found_exception",
                             "document [" + id + "] not found in [" + indexName + "]");
                 }
-                return point -> new ReadResponse(
+                return (point, _) -> new ReadResponse(
                         200,
                         item.source().filterSource(document.source()),
                         point,
@@ -156,8 +184,8 @@ public final class ReadOperations {
 
     /** {@code executor} starts each attempt and renders the response, which for a lookup includes its source filter. */
     private CompletableFuture<ReadResponse> executeRead(
-            FreshnessDemand demand, Executor executor, Supplier<Read> parser) {
-        ReadTask task = new ReadTask(context.loop(), repeatCounter);
+            FreshnessDemand demand, LongConsumer memoryReserver, Executor executor, Supplier<Read> parser) {
+        ReadTask task = new ReadTask(context.loop(), repeatCounter, workers, memoryReserver);
         Read read;
         try {
             read = parser.get();
@@ -171,10 +199,10 @@ public final class ReadOperations {
         CompletableFuture<ReadResponse> response = result.thenApplyAsync(
                 outcome -> switch (outcome) {
                     case ReadResult.Success<ResponseWriter> success ->
-                        success.value().writeResponse(success.point());
+                        success.value().writeResponse(success.point(), memoryReserver);
                     case ReadResult.Failure<ResponseWriter> failure ->
                         ResponseWriter.createErrorWriter(read.indexName(), failure.error())
-                                .writeResponse(failure.point());
+                                .writeResponse(failure.point(), _ -> {});
                 },
                 executor);
         response.whenComplete((_, _) -> {

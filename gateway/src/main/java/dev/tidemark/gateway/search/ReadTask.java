@@ -3,8 +3,10 @@ package dev.tidemark.gateway.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
 import io.micrometer.core.instrument.Counter;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /** What all attempts and items of one client request share. Thread-safe. */
 final class ReadTask {
@@ -12,13 +14,27 @@ final class ReadTask {
     private final long nowMillis = System.currentTimeMillis();
     private final EventLoop clock;
     private final Counter repeatCounter;
+    private final Executor workers;
+    private final LongConsumer memoryReserver;
     private final long startNanos;
     private volatile boolean cancelled;
 
-    ReadTask(EventLoop clock, Counter repeatCounter) {
+    ReadTask(EventLoop clock, Counter repeatCounter, Executor workers, LongConsumer memoryReserver) {
+        this.workers = workers;
+        this.memoryReserver = memoryReserver;
         this.repeatCounter = repeatCounter;
         this.clock = clock;
         startNanos = clock.getNanoTime();
+    }
+
+    /** Returns the executor for work that is too long for the transport's threads. */
+    Executor getWorkers() {
+        return workers;
+    }
+
+    /** Counts heap that the request is about to use against the gateway's budget, or throws status 413 or 429. */
+    void reserveMemory(long byteCount) {
+        memoryReserver.accept(byteCount);
     }
 
     long getId() {

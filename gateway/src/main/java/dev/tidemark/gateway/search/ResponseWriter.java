@@ -4,21 +4,25 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.index.search.JsonOutput;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** The result of a read, rendered once the read point's freshness is known. */
 interface ResponseWriter {
-    ReadResponse writeResponse(ReadPoint point);
+    /** {@code memoryReserver} receives the bytes of heap that the body is about to take, and may throw. */
+    ReadResponse writeResponse(ReadPoint point, LongConsumer memoryReserver);
 
     /** Returns a writer of a JSON object with the properties of {@code content}, followed by {@code _replication}. */
     static ResponseWriter createObjectWriter(int status, @Nullable String indexName, Consumer<JsonOutput> content) {
-        return point -> {
+        return (point, memoryReserver) -> {
             int generation = findGeneration(point, indexName);
-            byte[] body = JsonOutput.writeObject(output -> {
-                content.accept(output);
-                writeReplication(point, generation, output.getGenerator());
-            });
+            byte[] body = JsonOutput.writeObject(
+                    output -> {
+                        content.accept(output);
+                        writeReplication(point, generation, output.getGenerator());
+                    },
+                    memoryReserver);
             return new ReadResponse(status, body, point, generation);
         };
     }

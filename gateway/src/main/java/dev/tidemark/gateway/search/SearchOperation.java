@@ -1,12 +1,14 @@
 package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.index.search.JsonOutput;
+import dev.tidemark.index.search.ReservingOutput;
 import dev.tidemark.index.search.SearchDefinition;
 import dev.tidemark.index.search.SearchLimits;
 import dev.tidemark.index.search.ShardSearchRequest;
@@ -37,23 +39,20 @@ final class SearchOperation {
 
     private record Hit(byte[] key, byte[] json) {}
 
-    private record MergedResult(
-            long hitCount,
-            float maxScore,
-            List<byte[]> hits,
-            @Nullable ObjectNode aggregations) {}
+    private record MergedResult(long hitCount, float maxScore, List<byte[]> hits, byte @Nullable [] aggregations) {}
 
     private final Search search;
     private final ReadTask task;
     private final ReadSession session;
     private final SearchLimits limits;
-    private final AtomicLong hitByteCount;
+    private final AtomicLong responseByteCount;
     private final SearchDefinition definition;
     private final List<ShardId> shards;
 
-    /** {@code hitByteCount} is shared by the searches of one response, and is bounded by the fetch limit. */
-    SearchOperation(Search search, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong hitByteCount) {
-        this.hitByteCount = hitByteCount;
+    /** {@code responseByteCount} is shared by the searches of one response, and is bounded by the fetch limit. */
+    SearchOperation(
+            Search search, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) {
+        this.responseByteCount = responseByteCount;
         this.search = search;
         this.task = task;
         this.session = session;
@@ -89,18 +88,20 @@ final class SearchOperation {
                                 search.json(),
                                 task.getNowMillis(),
                                 exhaustive))
-                .thenCompose(responses -> {
-                    MergedResult result = mergeResponses(responses.stream()
-                            .map(ReadSession.NodeResponse::response)
-                            .toList());
-                    if (result == null && exhaustive) {
-                        throw new IllegalStateException(
-                                "an exhaustive search of [" + search.indexName() + "] omitted results");
-                    }
-                    return result == null
-                            ? executeSearch(true)
-                            : CompletableFuture.completedFuture(createWriter(result));
-                });
+                .thenComposeAsync(
+                        responses -> {
+                            MergedResult result = mergeResponses(responses.stream()
+                                    .map(ReadSession.NodeResponse::response)
+                                    .toList());
+                            if (result == null && exhaustive) {
+                                throw new IllegalStateException(
+                                        "an exhaustive search of [" + search.indexName() + "] omitted results");
+                            }
+                            return result == null
+                                    ? executeSearch(true)
+                                    : CompletableFuture.completedFuture(createWriter(result));
+                        },
+                        definition.aggregations().isEmpty() ? Runnable::run : task.getWorkers());
     }
 
     /** Returns null if the result needs something that a node omitted. */
@@ -133,17 +134,38 @@ final class SearchOperation {
         if (definition.aggregations().isEmpty()) {
             return new MergedResult(hitCount, maxScore, hits, null);
         }
-        AggregationReducer reducer = new AggregationReducer(limits.maxBuckets(), search.typedKeys());
-        ObjectNode aggregations = reducer.reduceAggregations(
-                definition.aggregations(),
-                responses.stream().map(ShardSearchResponse::aggregates).toList());
-        return reducer.isExact() ? new MergedResult(hitCount, maxScore, hits, aggregations) : null;
+        byte[] aggregations = renderAggregations(responses);
+        return aggregations == null ? null : new MergedResult(hitCount, maxScore, hits, aggregations);
+    }
+
+    /** Returns null as {@link #mergeResponses} does. The JSON can be far larger than the request and the partials. */
+    private byte @Nullable [] renderAggregations(List<ShardSearchResponse> responses) {
+        limits.checkFetchBytes(responseByteCount.get());
+        ReservingOutput output = new ReservingOutput(byteCount -> {
+            task.throwIfCancelled();
+            limits.checkFetchBytes(responseByteCount.addAndGet(byteCount));
+            task.reserveMemory(byteCount * ReservingOutput.HEAP_BYTES_PER_BYTE);
+        });
+        boolean exact;
+        try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+            exact = new AggregationReducer(generator, limits.maxBuckets(), search.typedKeys(), task::reserveMemory)
+                    .writeAggregations(
+                            definition.aggregations(),
+                            responses.stream()
+                                    .map(ShardSearchResponse::aggregates)
+                                    .toList());
+        }
+        byte[] json = output.toByteArray();
+        if (!exact) {
+            responseByteCount.addAndGet(-json.length);
+        }
+        return exact ? json : null;
     }
 
     private ResponseWriter createWriter(MergedResult result) {
         long byteCount =
                 result.hits().stream().mapToLong(hit -> hit.length + 1L).sum();
-        limits.checkFetchBytes(hitByteCount.addAndGet(byteCount));
+        limits.checkFetchBytes(responseByteCount.addAndGet(byteCount));
         return ResponseWriter.createObjectWriter(200, search.indexName(), output -> {
             JsonGenerator generator = output.getGenerator();
             if (search.shape() == Shape.COUNT) {
@@ -155,7 +177,8 @@ final class SearchOperation {
                     .writeBooleanProperty("timed_out", false));
             writeHits(result, output);
             if (result.aggregations() != null) {
-                generator.writeName("aggregations").writeTree(result.aggregations());
+                generator.writeName("aggregations");
+                output.writeRawValue(result.aggregations());
             }
             if (search.shape() == Shape.MULTI_SEARCH_ITEM) {
                 generator.writeNumberProperty("status", 200);

@@ -217,6 +217,29 @@ class HttpServerTest {
     }
 
     @Test
+    void refusesToIndentAResponseBeyondTheLimit() throws IOException {
+        startServer(Map.of());
+        String body = "{\"a\":".repeat(450) + "[" + "{\"b\":1},".repeat(60_000) + "1]" + "}".repeat(450);
+
+        assertThat(connection.execute("POST /_echo?pretty", body).getText()).contains("[pretty] adds more than");
+        assertThat(connection
+                        .execute("POST /_echo?filter_path=" + "a,".repeat(1024), "{}")
+                        .getText())
+                .contains("[filter_path] has more than");
+    }
+
+    @Test
+    void reservesTheMemoryForFormattingAResponse() throws IOException {
+        startServer(Map.of(
+                "http.memory_ratio", Double.toString(4e6 / Runtime.getRuntime().maxMemory())));
+        String body = "{\"a\":\"" + "x".repeat(1_000_000) + "\"}";
+
+        assertThat(connection.execute("POST /_echo", body).status()).isEqualTo(200);
+        assertThat(connection.execute("POST /_echo?filter_path=a", body).getText())
+                .contains("http.memory_ratio");
+    }
+
+    @Test
     void refusesBodiesOfOtherTypes() throws IOException {
         startServer(Map.of());
         connection.sendText(formatHead("POST /_echo", 2, "Content-Type: text/plain") + "{}");

@@ -4,17 +4,18 @@ import static dev.tidemark.gateway.search.SearchFixture.parseJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
-/** The results of aggregations on a few documents. */
 class AggregationsTest {
     private static final List<String> SOURCES = List.of(
             "{'brand': 'a', 'price': 19.99, 'created': '2020-01-10'}",
@@ -51,6 +52,98 @@ class AggregationsTest {
         JsonNode response = fixture.executeSearch("{'size': 0, 'aggs': {'a': " + definition + "}}");
         assertThat(response.has("error")).as("%s", response).isFalse();
         return response.at("/aggregations/a");
+    }
+
+    @Test
+    void computesRandomTreesAsAScanDoes() throws IOException {
+        AggregationModel model = new AggregationModel(1);
+        List<AggregationModel.Document> documents =
+                Stream.generate(model::createDocument).limit(8000).toList();
+        List<Put> puts = IntStream.range(0, documents.size())
+                .mapToObj(i -> new Put(
+                        i + 1,
+                        1,
+                        "id" + i,
+                        1,
+                        Json.MAPPER.writeValueAsBytes(documents.get(i).fields())))
+                .toList();
+        try (SearchFixture large = new SearchFixture(AggregationModel.DEFINITION, puts, 1, Map.of())) {
+            for (int i = 0; i < 200; i++) {
+                AggregationModel.Filter query = model.createFilter();
+                AggregationModel.Tree tree = model.createTree(i % 4);
+                String body = "{'query': %s, 'aggs': {'a': %2$s, 'g': {'global': {}, 'aggs': {'a': %2$s}}}}"
+                        .formatted(query.json(), tree.json());
+                large.nodeCount = 1 + i / 4 % 2;
+                JsonNode response = large.executeSearch(body);
+
+                assertThat(AggregationModel.projectResult(response.at("/aggregations/a")))
+                        .as(body)
+                        .isEqualTo(tree.evaluator().apply(query.selectDocuments(documents)));
+                assertThat(AggregationModel.projectResult(response.at("/aggregations/g/a")))
+                        .as(body)
+                        .isEqualTo(tree.evaluator().apply(documents));
+            }
+        }
+    }
+
+    @Test
+    void countsEquallyFrequentTermsInOneRound() throws IOException {
+        List<Put> puts = IntStream.range(0, 20_000)
+                .mapToObj(i -> new Put(i + 1, 1, "id" + i, 1, ("{\"brand\": " + i % 500 + "}").getBytes(UTF_8)))
+                .toList();
+        try (SearchFixture uniform = new SearchFixture(AggregationModel.DEFINITION, puts, 1, Map.of())) {
+            uniform.nodeCount = 2;
+            JsonNode result =
+                    uniform.executeSearch("{'size': 0, 'aggs': {'a': {'terms': {'field': 'brand', 'size': 2}}}}");
+
+            assertThat(result.at("/aggregations/a/buckets"))
+                    .isEqualTo(parseJson("[{'key': '0', 'doc_count': 40}, {'key': '1', 'doc_count': 40}]"));
+            assertThat(uniform.exhaustiveRequestCount).hasValue(0);
+        }
+    }
+
+    @Test
+    void rendersFilterFiltersAndGlobalBuckets() {
+        assertThat(fixture.executeSearch("""
+                {'query': {'term': {'brand': 'a'}}, 'post_filter': {'match_none': {}},
+                 'aggs': {'f': {'filter': {'range': {'price': {'gt': 10}}}},
+                          'k': {'filters': {'filters': {'z': {'term': {'price': 5.3}}, 'b': {'term': {'brand': 'b'}}}, 'other_bucket_key': 'o'}},
+                          'g': {'global': {}, 'aggs': {'m': {'max': {'field': 'price'}}}}}}""").get("aggregations"))
+                .hasToString(parseJson("""
+                {'f': {'doc_count': 1},
+                 'k': {'buckets': {'b': {'doc_count': 0}, 'z': {'doc_count': 1}, 'o': {'doc_count': 1}}},
+                 'g': {'doc_count': 3, 'm': {'value': 40.0}}}""").toString());
+    }
+
+    @Test
+    void ordersTermsThroughAFilter() {
+        for (String path : List.of("f", "f.doc_count", "f>s.sum")) {
+            JsonNode result = executeAggregation("""
+                    {'terms': {'field': 'brand', 'order': {'%s': 'desc'}},
+                     'aggs': {'f': {'filter': {'range': {'price': {'gt': 30}}}, 'aggs': {'s': {'stats': {'field': 'price'}}}}}}""".formatted(path));
+
+            assertThat(result.findValuesAsString("key")).as(path).containsExactly("b", "a");
+        }
+    }
+
+    @Test
+    void namesTheCauseOfAnInvalidFilterOrGlobalAggregation() {
+        Map.of(
+                        "{'filter': {'wildcard': {}}}",
+                        "[wildcard]",
+                        "{'filters': {'filters': []}}",
+                        "cannot be empty",
+                        "{'filters': {'filters': {'x': {'match_all': {}}}, 'other_bucket_key': 'x'}}",
+                        "[other_bucket_key]",
+                        "{'filters': {'filters': [" + "{'match_all': {}}, ".repeat(1024) + "{}]}}",
+                        "more than 1024",
+                        "{'global': {}, 'aggs': {'g': {'global': {}}}}",
+                        "cannot be a sub-aggregation")
+                .forEach((definition, expectedReason) -> {
+                    JsonNode response = fixture.executeSearch("{'aggs': {'a': " + definition + "}}");
+                    assertThat(response.path("status").asInt(200)).isEqualTo(400);
+                    assertThat(response.at("/error/reason").asString()).contains(expectedReason);
+                });
     }
 
     @Test

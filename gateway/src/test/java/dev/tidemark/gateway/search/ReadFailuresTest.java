@@ -77,7 +77,7 @@ class ReadFailuresTest {
         fixture.executeSearch("{'query': {'terms': {'n': [" + "1,".repeat(5_000) + "2]}}}");
         assertThat(fixture.workerTaskCount).hasValue(2);
         fixture.operations
-                .getDocument("items", "1", Map.of("_source", "t*"), FreshnessDemand.NONE)
+                .getDocument("items", "1", Map.of("_source", "t*"), FreshnessDemand.NONE, _ -> {})
                 .join();
         assertThat(fixture.workerTaskCount).hasValue(4);
     }
@@ -116,10 +116,10 @@ class ReadFailuresTest {
     @Test
     void reportsTheReadPointAndTheSourceVerbatim() {
         ReadResponse found = fixture.operations
-                .getDocument("items", "1", Map.of("_source", "exact"), FreshnessDemand.NONE)
+                .getDocument("items", "1", Map.of("_source", "exact"), FreshnessDemand.NONE, _ -> {})
                 .join();
         ReadResponse absent = fixture.operations
-                .getDocument("items", "2", Map.of(), FreshnessDemand.NONE)
+                .getDocument("items", "2", Map.of(), FreshnessDemand.NONE, _ -> {})
                 .join();
 
         assertThat(new String(found.body(), UTF_8))
@@ -175,7 +175,7 @@ class ReadFailuresTest {
         };
 
         assertThat(fixture.operations
-                        .getDocument("items", "1", Map.of(), FreshnessDemand.NONE)
+                        .getDocument("items", "1", Map.of(), FreshnessDemand.NONE, _ -> {})
                         .join()
                         .status())
                 .isEqualTo(503);

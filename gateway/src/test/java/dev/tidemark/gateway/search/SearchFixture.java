@@ -170,7 +170,8 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     }
 
     CompletableFuture<ReadResponse> startSearch(String body) {
-        return operations.search("items", Map.of(), body.replace('\'', '"').getBytes(UTF_8), FreshnessDemand.NONE);
+        return operations.search(
+                "items", Map.of(), body.replace('\'', '"').getBytes(UTF_8), FreshnessDemand.NONE, _ -> {});
     }
 
     JsonNode executeSearch(String body) {

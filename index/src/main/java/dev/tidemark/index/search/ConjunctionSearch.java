@@ -144,7 +144,7 @@ final class ConjunctionSearch {
         CachedSegment.BatchFilter[] ranges = null;
         HitSelector.SegmentSelector candidates = selector.openSegment(segment, segmentIndex);
         AggregationCollector.SegmentCollector buckets =
-                aggregations == null ? null : aggregations.createLeafCollector(segment, deadline::throwIfExpired);
+                aggregations == null ? null : aggregations.createLeafCollector(segment);
         int batchSize = selector.followsIndexSort() && hits.isCountComplete() ? FIRST_BATCH_SIZE : MAX_BATCH_SIZE;
         for (boolean hasMore = true;
                 hasMore && (candidates.isCompetitive() || !hits.isCountComplete() || buckets != null);

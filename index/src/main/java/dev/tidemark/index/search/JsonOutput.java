@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.BytesRef;
 import tools.jackson.core.JsonGenerator;
 
@@ -28,21 +29,30 @@ public final class JsonOutput implements AutoCloseable {
         }
     }
 
-    /** Returns the JSON object whose properties {@code writer} writes. */
-    public static byte[] writeObject(Consumer<JsonOutput> writer) {
+    /**
+     * Returns the JSON object whose properties {@code writer} writes. {@code memoryReserver} receives its length before
+     * it is allocated, and may throw.
+     */
+    public static byte[] writeObject(Consumer<JsonOutput> writer, LongConsumer memoryReserver) {
         try (JsonOutput output = new JsonOutput()) {
-            return output.writeNextObject(writer);
+            return output.writeNextObject(writer, memoryReserver);
         }
     }
 
     /** As {@link #writeObject}, for many objects with one generator. */
     byte[] writeNextObject(Consumer<JsonOutput> writer) {
+        return writeNextObject(writer, _ -> {});
+    }
+
+    private byte[] writeNextObject(Consumer<JsonOutput> writer, LongConsumer memoryReserver) {
         generator.writeStartObject().flush();
         // The generator precedes each later root value with a separator.
         int textOffset = text.size() - 1;
         writer.accept(this);
         generator.writeEndObject().flush();
-        byte[] result = new byte[Math.addExact(text.size() - textOffset, rawByteCount)];
+        int byteCount = Math.addExact(text.size() - textOffset, rawByteCount);
+        memoryReserver.accept(byteCount);
+        byte[] result = new byte[byteCount];
         int length = 0;
         for (RawValue value : rawValues) {
             System.arraycopy(text.getBuffer(), textOffset, result, length, value.textOffset() - textOffset);

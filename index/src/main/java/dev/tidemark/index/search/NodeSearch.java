@@ -7,6 +7,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
+import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.query.Conjunction;
 import dev.tidemark.index.search.query.QueryParser;
@@ -19,11 +20,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
@@ -87,7 +90,7 @@ final class NodeSearch {
             Query hitQuery =
                     search.postFilter() == null ? query : addFilter(query, parser.parseQuery(search.postFilter()));
             return executeQueries(
-                    query, hitQuery, new SortParser(schema).parseOrder(search.sort(), search.searchAfter()));
+                    parser, query, hitQuery, new SortParser(schema).parseOrder(search.sort(), search.searchAfter()));
         } catch (IllegalArgumentException e) {
             // Lucene rejects some queries only when it rewrites them, such as boosts whose product overflows.
             throw new ApiException(400, "query_shard_exception", "failed to execute query: " + e.getMessage(), e);
@@ -99,9 +102,9 @@ final class NodeSearch {
         }
     }
 
-    private ShardSearchResponse executeQueries(Query query, Query hitQuery, HitOrder order) {
-        AggregationCollector aggregations =
-                new AggregationCollector(search.aggregations(), limits.maxCollectedBuckets(), fetchBudget::addBuckets);
+    private ShardSearchResponse executeQueries(QueryParser parser, Query query, Query hitQuery, HitOrder order) {
+        AggregationCollector aggregations = new AggregationCollector(
+                search.aggregations(), new NodeAggregationContext(parser, segments, limits, fetchBudget, deadline));
         boolean counted = !search.aggregations().isEmpty() && search.postFilter() == null;
         int capacity = search.size() == 0 ? 0 : search.from() + search.size();
         TopHitsCollector hits = new TopHitsCollector(
@@ -111,7 +114,10 @@ final class NodeSearch {
                 search.trackScores());
         boolean collected = tryCollectConjunction(hitQuery, hits, counted ? aggregations : null);
         if (!search.aggregations().isEmpty() && !(collected && counted)) {
-            collectAggregations(query, aggregations);
+            collectAggregations(query, aggregations::createLeafCollector);
+        }
+        if (aggregations.hasGlobalAggregations()) {
+            collectAggregations(MatchAllDocsQuery.INSTANCE, aggregations::createGlobalCollector);
         }
         if (!collected) {
             collectHits(hitQuery, hits);
@@ -152,11 +158,11 @@ final class NodeSearch {
     }
 
     /** A pass of its own needs no scores, and leaves the pass for the hits free to prune. */
-    private void collectAggregations(Query query, AggregationCollector aggregations) {
+    private void collectAggregations(Query query, Function<CachedSegment, LeafCollector> collectorFactory) {
         Weights weights = new Weights(query, ScoreMode.COMPLETE_NO_SCORES);
         for (Segment segment : segments) {
             segment.runRead(() -> {
-                LeafCollector collector = aggregations.createLeafCollector(segment.data(), deadline::throwIfExpired);
+                LeafCollector collector = collectorFactory.apply(segment.data());
                 segment.collectMatches(weights.getWeight(segment), collector, deadline);
                 collector.finish();
             });

@@ -27,8 +27,9 @@ public record SearchLimits(
 
     public void checkFetchBytes(long byteCount) {
         if (byteCount > maxFetchBytes) {
-            throw ApiException.illegalArgument("the documents of this read exceed [search.max_fetch_bytes] of "
-                    + maxFetchBytes + " bytes; request fewer documents or filter _source");
+            throw ApiException.illegalArgument(
+                    "the documents and aggregations of this read exceed [search.max_fetch_bytes] of " + maxFetchBytes
+                            + " bytes; request fewer documents or buckets, or filter _source");
         }
     }
 }

@@ -20,7 +20,7 @@ public final class SearchSettings {
     public static final Setting<Integer> MAX_COLLECTED_BUCKETS =
             Setting.ofInt("search.max_collected_buckets", 500_000, 1);
 
-    /** Bytes of documents that one read returns. */
+    /** Bytes of documents and aggregations that one read returns. */
     public static final Setting<Long> MAX_FETCH_BYTES = Setting.ofBytes("search.max_fetch_bytes", "50mb");
 
     /** The share of the heap for copies of the postings and doc values that searches use often. */

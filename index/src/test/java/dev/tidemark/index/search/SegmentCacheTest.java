@@ -14,17 +14,19 @@ import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.memory.MemorySegment;
+import dev.tidemark.index.search.aggregation.PartialAggregate;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.SegmentCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
@@ -345,14 +347,23 @@ class SegmentCacheTest {
                             response.maxScore(),
                             Json.MAPPER.writeValueAsString(List.of(response.hitKeys(), response.hitJsons())),
                             response.aggregates().stream()
-                                    .map(aggregate -> List.of(
-                                            aggregate.omittedDocCount(),
-                                            aggregate.maxOmittedCount(),
-                                            aggregate.buckets().stream()
-                                                    .sorted(Comparator.comparing(Object::toString))
-                                                    .toList()))
+                                    .map(SegmentCacheTest::describeAggregate)
                                     .toList())
                     .toString();
         }
+    }
+
+    /** The order of the buckets is not part of the result. */
+    private static List<Object> describeAggregate(PartialAggregate aggregate) {
+        return List.of(
+                Arrays.toString(aggregate.omittedDocCounts()),
+                Arrays.toString(aggregate.maxOmittedCounts()),
+                IntStream.range(0, aggregate.counts().length)
+                        .mapToObj(i -> (aggregate.terms() == null
+                                        ? aggregate.keys()[i]
+                                        : aggregate.terms().getTerm(i)) + "="
+                                + aggregate.counts()[i])
+                        .sorted()
+                        .toList());
     }
 }

@@ -1,9 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.index.search.cache.CachedSegment;
-import java.io.IOException;
-import java.util.List;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A parsed aggregation. Index nodes collect and export partial results; a gateway reduces them. Immutable. */
 public abstract sealed class Aggregation permits MetricAggregation, BucketAggregation {
@@ -13,32 +11,17 @@ public abstract sealed class Aggregation permits MetricAggregation, BucketAggreg
         this.name = name;
     }
 
-    /** Adds documents of one segment to accumulators. Doc ids must not decrease between calls. */
-    interface SegmentCollector {
-        void collectDocument(int docId, Accumulator accumulator) throws IOException;
-
-        default void collectDocuments(int[] docIds, int count, Accumulator accumulator) throws IOException {
-            for (int i = 0; i < count; i++) {
-                collectDocument(docIds[i], accumulator);
-            }
-        }
-
-        /** Follows the segment's last document, for a top-level aggregation only. */
-        default void finishSegment(Accumulator accumulator) throws IOException {}
-    }
-
     /** Returns the prefix of the result's name under {@code typed_keys}. */
     abstract String getTypeName();
 
-    abstract SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException;
+    abstract Aggregator createAggregator(AggregationContext context);
 
-    /**
-     * Converts what this node has collected.
-     *
-     * @param complete whether the node has read every shard
-     * @param exhaustive whether every bucket that could be in the merged result must be exported
-     */
-    abstract PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive);
+    /** Writes the properties of the result. */
+    abstract void writeResult(PartialRows partials, AggregationReducer reducer);
 
-    abstract ObjectNode reducePartials(List<PartialAggregate> partials, AggregationReducer reducer);
+    /** Returns the value that the {@code order} criterion {@code path} names in this aggregation, if any. */
+    @Nullable
+    ToDoubleFunction<PartialRows> resolveOrderPath(String path) {
+        return null;
+    }
 }

@@ -1,43 +1,56 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.index.search.SearchSettings;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
-import org.jspecify.annotations.Nullable;
 
 /** Collects a search's aggregations over any number of segments, of any shards. Not thread-safe. */
 public final class AggregationCollector {
-    private static final int DEADLINE_CHECK_INTERVAL = 256;
+    private final AggregationContext context;
+    private final List<Aggregator> aggregators = new ArrayList<>();
+    private final List<Aggregator> matchAggregators = new ArrayList<>();
+    private final List<Aggregator> globalAggregators = new ArrayList<>();
+    private final int[] block;
+    private long hitCount;
 
-    private final SubAggregations aggregations;
-    private final BucketBudget budget;
-    private final Accumulator.Bucket root;
-
-    /** {@code onBucketsAdded} receives the number of buckets that are about to be allocated, and may block. */
-    public AggregationCollector(List<Aggregation> aggregations, int maxCollectedBuckets, LongConsumer onBucketsAdded) {
-        this.aggregations = new SubAggregations(aggregations);
-        budget = new BucketBudget(SearchSettings.MAX_COLLECTED_BUCKETS.key(), maxCollectedBuckets, onBucketsAdded);
-        root = this.aggregations.createBucket();
+    public AggregationCollector(List<Aggregation> aggregations, AggregationContext context) {
+        this.context = context;
+        block = new int[aggregations.isEmpty() ? 0 : RowBlock.CAPACITY];
+        for (Aggregation aggregation : aggregations) {
+            aggregators.add(aggregation.createAggregator(context));
+            boolean global = aggregation instanceof SingleBucketAggregation single && single.isGlobal();
+            (global ? globalAggregators : matchAggregators).add(aggregators.getLast());
+        }
     }
 
-    /** One document can fill many buckets, so {@code deadlineCheck} runs at short intervals. */
-    public SegmentCollector createLeafCollector(CachedSegment segment, Runnable deadlineCheck) {
-        return new SegmentCollector(segment, deadlineCheck);
+    /** Returns the collector of the query's matches. One segment is collected at a time. */
+    public SegmentCollector createLeafCollector(CachedSegment segment) {
+        return new SegmentCollector(segment, false);
     }
 
-    /** Takes the matches of one segment, in ascending order. */
+    public boolean hasGlobalAggregations() {
+        return !globalAggregators.isEmpty();
+    }
+
+    /** Returns the collector of the {@code global} aggregations, which takes every live document. */
+    public SegmentCollector createGlobalCollector(CachedSegment segment) {
+        return new SegmentCollector(segment, true);
+    }
+
+    /** Takes live documents of one segment, in ascending order. */
     public final class SegmentCollector implements LeafCollector {
         private final CachedSegment segment;
-        private final Runnable deadlineCheck;
-        private SubAggregations.@Nullable BucketCollector collector;
+        private final boolean global;
+        private final List<Aggregator> targets;
+        private int blockLength;
 
-        private SegmentCollector(CachedSegment segment, Runnable deadlineCheck) {
+        private SegmentCollector(CachedSegment segment, boolean global) {
             this.segment = segment;
-            this.deadlineCheck = deadlineCheck;
+            this.global = global;
+            targets = global ? globalAggregators : matchAggregators;
         }
 
         @Override
@@ -45,41 +58,53 @@ public final class AggregationCollector {
 
         @Override
         public void collect(int docId) throws IOException {
-            getCollector().collectDocument(docId, root);
-            if (root.docCount % DEADLINE_CHECK_INTERVAL == 0) {
-                deadlineCheck.run();
+            block[blockLength++] = docId;
+            if (blockLength == block.length) {
+                flushBlock();
             }
         }
 
-        /** {@code count} is at most a few hundred. */
         public void collectDocuments(int[] docIds, int count) throws IOException {
-            getCollector().collectDocuments(docIds, count, root);
-            deadlineCheck.run();
+            for (int start = 0; start < count; ) {
+                int length = Math.min(count - start, block.length - blockLength);
+                System.arraycopy(docIds, start, block, blockLength, length);
+                start += length;
+                blockLength += length;
+                if (blockLength == block.length) {
+                    flushBlock();
+                }
+            }
         }
 
-        /** Must follow the last match. */
+        /** Must follow the last document. */
         @Override
         public void finish() throws IOException {
-            if (collector != null) {
-                collector.finishSegment(root);
+            if (blockLength > 0) {
+                flushBlock();
             }
+            targets.forEach(Aggregator::finishSegment);
         }
 
-        /** Opens the collector at the first match, which most small segments do not have. */
-        private SubAggregations.BucketCollector getCollector() throws IOException {
-            if (collector == null) {
-                collector = aggregations.openSegment(segment, budget);
+        private void flushBlock() throws IOException {
+            context.checkDeadline();
+            for (Aggregator aggregator : targets) {
+                aggregator.collectBlock(segment, block, null, blockLength);
             }
-            return collector;
+            hitCount += global ? 0 : blockLength;
+            blockLength = 0;
         }
     }
 
     public long getHitCount() {
-        return root.docCount;
+        return hitCount;
     }
 
-    /** Returns one result per aggregation. See {@link Aggregation#exportPartial} for the parameters. */
+    /** Returns one result per aggregation. See {@link Aggregator#exportPartial} for the parameters. */
     public List<PartialAggregate> exportPartials(boolean complete, boolean exhaustive) {
-        return aggregations.exportPartials(root, complete, exhaustive);
+        List<PartialAggregate> partials = new ArrayList<>(aggregators.size());
+        for (Aggregator aggregator : aggregators) {
+            partials.add(aggregator.exportPartial(new int[1], complete, exhaustive));
+        }
+        return partials;
     }
 }

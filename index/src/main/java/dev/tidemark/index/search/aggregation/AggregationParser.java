@@ -38,14 +38,18 @@ public final class AggregationParser {
         List<Aggregation> aggregations = new ArrayList<>();
         for (Map.Entry<String, JsonNode> entry :
                 parent.listProperties(parent.findNode("aggs") == null ? "aggregations" : "aggs")) {
-            if (depth >= maxDepth || ++aggregationCount > MAX_AGGREGATION_COUNT) {
-                throw ApiException.illegalArgument(
-                        "the aggregations are nested deeper than [limits.max_nesting_depth] of " + maxDepth
-                                + ", or number more than " + MAX_AGGREGATION_COUNT);
-            }
+            checkLimits(depth, 1);
             aggregations.add(parseAggregation(entry.getKey(), entry.getValue(), depth));
         }
         return aggregations;
+    }
+
+    private void checkLimits(int depth, int addedCount) {
+        aggregationCount += addedCount;
+        if (depth >= maxDepth || aggregationCount > MAX_AGGREGATION_COUNT) {
+            throw ApiException.illegalArgument("the aggregations are nested deeper than [limits.max_nesting_depth] of "
+                    + maxDepth + ", or number more than " + MAX_AGGREGATION_COUNT + " with the elements of [filters]");
+        }
     }
 
     private Aggregation parseAggregation(String name, JsonNode json, int depth) {
@@ -55,9 +59,31 @@ public final class AggregationParser {
         }
         List<Aggregation> children = parseAggregations(definition, depth + 1);
         String type = definition.getOnlyUnreadKey("aggregation type");
-        JsonObjectReader parameters = new JsonObjectReader(definition.getNode(type), type, "x_content_parse_exception");
+        JsonObjectReader parameters = new JsonObjectReader(
+                definition.getNode(type),
+                type,
+                type.startsWith("filter") || type.equals("global") ? "parsing_exception" : "x_content_parse_exception");
         Aggregation aggregation = switch (type) {
-            case "terms" -> parseTerms(name, parameters, children, depth == 0);
+            case "terms" -> parseTerms(name, parameters, children);
+            case "filter" -> {
+                // Index nodes compile the query, which checks its keys.
+                parameters.listUnreadKeys().forEach(parameters::findNode);
+                yield new SingleBucketAggregation(name, definition.getNode(type), children);
+            }
+            case "filters" -> {
+                FiltersAggregation filters = new FiltersAggregation(name, parameters, children);
+                checkLimits(depth, filters.getFilterCount());
+                yield filters;
+            }
+            case "global" -> {
+                if (depth > 0) {
+                    throw new ApiException(
+                            400,
+                            "aggregation_execution_exception",
+                            "aggregation [" + name + "] of type [global] cannot be a sub-aggregation");
+                }
+                yield new SingleBucketAggregation(name, null, children);
+            }
             case "range" -> new RangeAggregation(name, parameters, parseNumericValues(parameters), children);
             case "histogram" -> new HistogramAggregation(name, parameters, parseNumericValues(parameters), children);
             case "stats", "min", "max", "avg", "sum" -> {
@@ -75,12 +101,15 @@ public final class AggregationParser {
         return aggregation;
     }
 
-    private Aggregation parseTerms(
-            String name, JsonObjectReader parameters, List<Aggregation> children, boolean topLevel) {
+    private Aggregation parseTerms(String name, JsonObjectReader parameters, List<Aggregation> children) {
         FieldMapping field = schema.resolveField(parameters.getString("field"));
         boolean keyword = field == null || (field instanceof KeywordMapping && field.hasDocValues());
         return new TermsAggregation(
-                name, parameters, keyword ? null : parseNumericValues(parameters), children, topLevel);
+                name,
+                parameters,
+                field == null ? ABSENT_FIELD : field.getName(),
+                keyword ? null : parseNumericValues(parameters),
+                children);
     }
 
     private NumericValues parseNumericValues(JsonObjectReader parameters) {

@@ -1,42 +1,60 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.core.Json;
 import dev.tidemark.index.search.SearchSettings;
+import java.util.ArrayList;
 import java.util.List;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.function.LongConsumer;
+import tools.jackson.core.JsonGenerator;
 
-/** Merges the nodes' partial aggregates of one search into response JSON. Not thread-safe. */
+/** Merges the nodes' partial aggregates of one search, and streams the response's JSON. Not thread-safe. */
 public final class AggregationReducer {
     final BucketBudget budget;
+    final JsonGenerator generator;
     private final boolean typedKeys;
+    private final LongConsumer memoryReserver;
+    private long workingMemoryBytes;
     private boolean exact = true;
 
-    public AggregationReducer(int maxBuckets, boolean typedKeys) {
-        this.budget = new BucketBudget(SearchSettings.MAX_BUCKETS.key(), maxBuckets, _ -> {});
+    /** {@code memoryReserver} receives the bytes of heap that merging is about to use, and may throw. */
+    public AggregationReducer(JsonGenerator generator, int maxBuckets, boolean typedKeys, LongConsumer memoryReserver) {
+        this.generator = generator;
+        this.budget = new BucketBudget(SearchSettings.MAX_BUCKETS.key(), maxBuckets);
         this.typedKeys = typedKeys;
+        this.memoryReserver = memoryReserver;
     }
 
-    /** Returns the results by name. Each element of {@code partialsByNode} has one partial per aggregation. */
-    public ObjectNode reduceAggregations(List<Aggregation> aggregations, List<List<PartialAggregate>> partialsByNode) {
-        ObjectNode results = Json.MAPPER.createObjectNode();
+    /**
+     * Writes an object of the results by name. Each element of {@code partialsByNode} has one partial per aggregation.
+     * Returns false, with incomplete output, if a bucket that a node omitted could change the results.
+     */
+    public boolean writeAggregations(List<Aggregation> aggregations, List<List<PartialAggregate>> partialsByNode) {
+        generator.writeStartObject();
         for (int i = 0; i < aggregations.size(); i++) {
-            Aggregation aggregation = aggregations.get(i);
-            results.set(
-                    typedKeys ? aggregation.getTypeName() + "#" + aggregation.name : aggregation.name,
-                    aggregation.reducePartials(selectPartials(partialsByNode, i), this));
+            List<PartialAggregate> partials = new ArrayList<>(partialsByNode.size());
+            for (List<PartialAggregate> nodePartials : partialsByNode) {
+                partials.add(nodePartials.get(i));
+            }
+            writeAggregation(aggregations.get(i), new PartialRows(partials, new int[partials.size()]));
         }
-        return results;
-    }
-
-    static List<PartialAggregate> selectPartials(List<List<PartialAggregate>> partialsByNode, int aggregationIndex) {
-        return partialsByNode.stream()
-                .map(partials -> partials.get(aggregationIndex))
-                .toList();
-    }
-
-    /** Returns false if a bucket that a node omitted could change the results. */
-    public boolean isExact() {
+        generator.writeEndObject();
         return exact;
+    }
+
+    void writeAggregation(Aggregation aggregation, PartialRows partials) {
+        if (exact) {
+            generator.writeObjectPropertyStart(
+                    typedKeys ? aggregation.getTypeName() + "#" + aggregation.name : aggregation.name);
+            aggregation.writeResult(partials, this);
+            generator.writeEndObject();
+        }
+    }
+
+    /** The buckets of one parent are merged at a time, so only the largest amount stays reserved. */
+    void reserveWorkingMemory(long byteCount) {
+        if (byteCount > workingMemoryBytes) {
+            memoryReserver.accept(byteCount - workingMemoryBytes);
+            workingMemoryBytes = byteCount;
+        }
     }
 
     void markInexact() {

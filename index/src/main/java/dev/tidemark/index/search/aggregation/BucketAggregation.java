@@ -1,100 +1,79 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.core.Json;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** An aggregation that groups documents by key, with sub-aggregations in each group. */
 abstract sealed class BucketAggregation extends Aggregation
-        permits TermsAggregation, RangeAggregation, HistogramAggregation {
-    final SubAggregations children;
+        permits TermsAggregation, RangeAggregation, HistogramAggregation, FiltersAggregation, SingleBucketAggregation {
+    final List<Aggregation> children;
 
-    /** The partial buckets of one key. */
-    static final class MergedBucket {
-        final Object key;
-        final List<List<PartialAggregate>> childrenByNode = new ArrayList<>();
-        long docCount;
-
-        /** The sum of {@code maxOmittedCount} over the nodes that exported this bucket. */
-        long coveredOmittedCount;
-
-        MergedBucket(Object key) {
-            this.key = key;
-        }
+    /** Finds the buckets of one segment's documents. */
+    interface KeyReader {
+        /** Adds each distinct key of each of the first {@code count} {@code docIds} to the empty {@code keys}. */
+        void readKeys(int[] docIds, int count, RowBlock keys) throws IOException;
     }
+
+    /** The keys of one search, which mean the same in every segment. */
+    interface KeySource {
+        KeyReader openSegment(CachedSegment segment) throws IOException;
+    }
+
+    /** The buckets that a node exports within one parent bucket. See {@link PartialAggregate} for the counts. */
+    record Selection(int[] ordinals, long omittedDocCount, long maxOmittedCount) {}
 
     BucketAggregation(String name, List<Aggregation> children) {
         super(name);
-        this.children = new SubAggregations(children);
+        this.children = children;
     }
 
-    final Accumulator.Bucket getOrCreateBucket(Accumulator accumulator, Object key, BucketBudget budget) {
-        Map<Object, Accumulator.Bucket> buckets = ((Accumulator.Buckets) accumulator).buckets;
-        Accumulator.Bucket bucket = buckets.get(key);
-        if (bucket == null) {
-            // Each sub-aggregation's state takes about as much memory as a bucket.
-            budget.addBuckets(1L + children.list().size());
-            bucket = children.createBucket();
-            buckets.put(key, bucket);
+    /** Selects among the {@code ordinals} of one parent bucket. See {@link Aggregator#exportPartial} for the flags. */
+    Selection selectBuckets(Buckets buckets, int[] ordinals, boolean complete, boolean exhaustive) {
+        return new Selection(ordinals, 0, 0);
+    }
+
+    /** Writes the count and the sub-aggregations of a bucket, as properties. */
+    final void writeBucket(MergedBuckets merged, int ordinal, AggregationReducer reducer) {
+        reducer.generator.writeNumberProperty("doc_count", merged.buckets.docCounts()[ordinal]);
+        for (int i = 0; i < children.size(); i++) {
+            reducer.writeAggregation(children.get(i), merged.selectChild(ordinal, i));
         }
-        return bucket;
     }
 
-    @Override
-    PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive) {
-        return new PartialAggregate(
-                null,
-                exportBuckets(((Accumulator.Buckets) accumulator).buckets.entrySet(), complete, exhaustive),
-                0,
-                0,
-                null);
-    }
-
-    final List<PartialAggregate.Bucket> exportBuckets(
-            Collection<Map.Entry<Object, Accumulator.Bucket>> buckets, boolean complete, boolean exhaustive) {
-        return buckets.stream()
-                .map(entry -> new PartialAggregate.Bucket(
-                        entry.getKey() instanceof String term ? term : null,
-                        entry.getKey() instanceof Long number ? number : 0,
-                        entry.getValue().docCount,
-                        children.exportPartials(entry.getValue(), complete, exhaustive)))
-                .toList();
-    }
-
-    static Map<Object, MergedBucket> mergeBuckets(List<PartialAggregate> partials) {
-        Map<Object, MergedBucket> merged = new HashMap<>();
-        for (PartialAggregate partial : partials) {
-            for (PartialAggregate.Bucket bucket : partial.buckets()) {
-                MergedBucket target = merged.computeIfAbsent(bucket.getKey(), MergedBucket::new);
-                target.docCount += bucket.docCount();
-                target.coveredOmittedCount += partial.maxOmittedCount();
-                target.childrenByNode.add(bucket.children());
+    /**
+     * Writes the property {@code buckets} with the buckets {@code ordinals}. The functions take an index of that array.
+     *
+     * @param names if not null, the buckets are properties with these names instead of array elements
+     * @param keyWriter writes the properties that precede the count
+     */
+    final void writeBuckets(
+            MergedBuckets merged,
+            int[] ordinals,
+            @Nullable IntFunction<String> names,
+            IntConsumer keyWriter,
+            AggregationReducer reducer) {
+        reducer.budget.addBuckets(ordinals.length);
+        JsonGenerator generator = names == null
+                ? reducer.generator.writeArrayPropertyStart("buckets")
+                : reducer.generator.writeObjectPropertyStart("buckets");
+        for (int i = 0; i < ordinals.length; i++) {
+            if (names != null) {
+                generator.writeName(names.apply(i));
             }
+            generator.writeStartObject();
+            keyWriter.accept(i);
+            writeBucket(merged, ordinals[i], reducer);
+            generator.writeEndObject();
         }
-        return merged;
-    }
-
-    /** Adds the count and the sub-aggregations of {@code bucket} to {@code json}, which has its key. */
-    final void renderBucket(MergedBucket bucket, ObjectNode json, AggregationReducer reducer) {
-        reducer.budget.addBuckets(1);
-        json.put("doc_count", bucket.docCount)
-                .setAll(reducer.reduceAggregations(children.list(), bucket.childrenByNode));
-    }
-
-    /** Returns a result without buckets, to which {@link #addBucket} appends. */
-    static ObjectNode createResult(boolean keyed) {
-        return Json.MAPPER
-                .createObjectNode()
-                .set("buckets", keyed ? Json.MAPPER.createObjectNode() : Json.MAPPER.createArrayNode());
-    }
-
-    static ObjectNode addBucket(ObjectNode result, String key) {
-        return result.get("buckets") instanceof ObjectNode keyed
-                ? keyed.putObject(key)
-                : result.withArrayProperty("buckets").addObject();
+        if (names == null) {
+            generator.writeEndArray();
+        } else {
+            generator.writeEndObject();
+        }
     }
 }

@@ -1,25 +1,21 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.ApiException;
-import java.util.function.LongConsumer;
 
 /** Counts the buckets of one search against a setting. Not thread-safe. */
-final class BucketBudget {
+public final class BucketBudget {
     private final String settingKey;
     private final int maxCount;
-    private final LongConsumer onBucketsAdded;
     private long count;
 
-    BucketBudget(String settingKey, int maxCount, LongConsumer onBucketsAdded) {
-        this.onBucketsAdded = onBucketsAdded;
+    public BucketBudget(String settingKey, int maxCount) {
         this.settingKey = settingKey;
         this.maxCount = maxCount;
     }
 
-    void addBuckets(long addedCount) {
+    public void addBuckets(long addedCount) {
         checkCapacity(addedCount);
         count += addedCount;
-        onBucketsAdded.accept(addedCount);
     }
 
     void checkCapacity(long addedCount) {

@@ -2,11 +2,13 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.index.search.aggregation.BucketAggregation.MergedBucket;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntBinaryOperator;
+import java.util.function.ToDoubleFunction;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -14,7 +16,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param criteria the canonical form of each criterion, such as {@code _count desc}
  */
-record BucketOrder(List<String> criteria, Comparator<MergedBucket> comparator) {
+record BucketOrder(List<String> criteria, List<Function<MergedBuckets, IntBinaryOperator>> comparatorFactories) {
     static final String COUNT_DESCENDING = "_count desc";
     static final String KEY_ASCENDING = "_key asc";
     static final String KEY_DESCENDING = "_key desc";
@@ -36,59 +38,49 @@ record BucketOrder(List<String> criteria, Comparator<MergedBucket> comparator) {
         }
         requested.add(Map.entry("_key", false));
         List<String> criteria = new ArrayList<>();
-        Comparator<MergedBucket> comparator = (_, _) -> 0;
+        List<Function<MergedBuckets, IntBinaryOperator>> factories = new ArrayList<>();
         for (Map.Entry<String, Boolean> criterion : requested) {
             criteria.add(criterion.getKey() + (criterion.getValue() ? " desc" : " asc"));
-            comparator = comparator.thenComparing(createComparator(criterion.getKey(), criterion.getValue(), children));
+            factories.add(createComparatorFactory(criterion.getKey(), criterion.getValue(), children));
         }
-        return new BucketOrder(criteria, comparator);
+        return new BucketOrder(criteria, factories);
     }
 
-    private static Comparator<MergedBucket> createComparator(
+    /** Returns the first {@code maxCount} of {@code ordinals}, in order. */
+    int[] selectFirst(MergedBuckets merged, int[] ordinals, int maxCount) {
+        IntBinaryOperator[] comparators = new IntBinaryOperator[comparatorFactories.size()];
+        Arrays.setAll(comparators, i -> comparatorFactories.get(i).apply(merged));
+        return Buckets.selectFirst(ordinals, maxCount, (left, right) -> {
+            int result = 0;
+            for (int i = 0; result == 0 && i < comparators.length; i++) {
+                result = comparators[i].applyAsInt(left, right);
+            }
+            return result;
+        });
+    }
+
+    private static Function<MergedBuckets, IntBinaryOperator> createComparatorFactory(
             String path, boolean descending, List<Aggregation> children) {
         int sign = descending ? -1 : 1;
         if (path.equals("_key")) {
-            return (left, right) -> sign * Integer.signum(compareKeys(left.key, right.key));
+            return merged -> (left, right) -> sign * merged.buckets.compareKeys(left, right);
         }
         if (path.equals("_count")) {
-            return Comparator.comparingLong(bucket -> sign * bucket.docCount);
+            return merged -> (left, right) -> sign * merged.buckets.compareCounts(left, right);
         }
         for (int i = 0; i < children.size(); i++) {
             int childIndex = i;
-            String metric = children.get(i) instanceof MetricAggregation child ? resolveMetric(child, path) : "";
-            if (!metric.isEmpty()) {
-                return Comparator.comparing(
-                        bucket -> MetricAggregation.computeMetric(
-                                AggregationReducer.selectPartials(bucket.childrenByNode, childIndex), metric),
-                        // NaN, the average of no values, is last in both directions.
-                        Comparator.comparingDouble((Double value) -> sign * value));
+            ToDoubleFunction<PartialRows> value = children.get(i).resolveOrderPath(path);
+            if (value != null) {
+                // NaN, the average of no values, is last in both directions.
+                return merged -> (left, right) -> Double.compare(
+                        sign * value.applyAsDouble(merged.selectChild(left, childIndex)),
+                        sign * value.applyAsDouble(merged.selectChild(right, childIndex)));
             }
         }
         throw new ApiException(
                 400,
                 "aggregation_execution_exception",
-                "[order] path [" + path + "] is not _key, _count or a metric of a direct sub-aggregation");
-    }
-
-    /** Returns the metric of {@code child} that {@code path} names, or an empty string. */
-    private static String resolveMetric(MetricAggregation child, String path) {
-        if (!child.getTypeName().equals("stats")) {
-            return path.equals(child.name) || path.equals(child.name + ".value") ? child.getTypeName() : "";
-        }
-        String metric = path.startsWith(child.name + ".") ? path.substring(child.name.length() + 1) : "";
-        return metric.equals("count") || MetricAggregation.METRICS.contains(metric) ? metric : "";
-    }
-
-    /** Compares encoded numbers, or terms by code point, which is the order of their UTF-8 bytes. */
-    static int compareKeys(Object left, Object right) {
-        if (!(left instanceof String leftTerm && right instanceof String rightTerm)) {
-            return Long.compare((Long) left, (Long) right);
-        }
-        for (int i = 0; i < Math.min(leftTerm.length(), rightTerm.length()); i++) {
-            if (leftTerm.charAt(i) != rightTerm.charAt(i)) {
-                return Integer.compare(leftTerm.codePointAt(i), rightTerm.codePointAt(i));
-            }
-        }
-        return Integer.compare(leftTerm.length(), rightTerm.length());
+                "[order] path [" + path + "] is not _key, _count, or a metric or filter among the sub-aggregations");
     }
 }

@@ -3,13 +3,12 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** A {@code histogram} aggregation. A bucket's key is the number of intervals between the offset and its start. */
 final class HistogramAggregation extends BucketAggregation {
@@ -67,55 +66,85 @@ final class HistogramAggregation extends BucketAggregation {
     }
 
     @Override
-    SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException {
-        SubAggregations.BucketCollector collector = children.openSegment(segment, budget);
-        NumericValues.Reader reader = input.openReader(segment);
-        return (docId, accumulator) -> {
-            int valueCount = reader.readValues(docId);
-            long previousKey = Long.MIN_VALUE;
-            for (int i = 0; i < valueCount; i++) {
-                long key = computeKey(reader.getDouble(i));
-                if (key != previousKey && key * interval >= hardBounds.min() && key * interval <= hardBounds.max()) {
-                    collector.collectDocument(docId, getOrCreateBucket(accumulator, key, budget));
+    Aggregator createAggregator(AggregationContext context) {
+        return new BucketAggregator(this, this::openSegment, null, context);
+    }
+
+    private KeyReader openSegment(CachedSegment segment) throws IOException {
+        ValueReader reader = input.openReader(segment);
+        if (reader.isSingleValued()) {
+            return (docIds, count, keys) -> {
+                reader.readBlock(docIds, count, keys);
+                convertValues(keys);
+            };
+        }
+        return (docIds, count, keys) -> {
+            for (int row = 0; row < count; row++) {
+                int valueCount = reader.readDocument(docIds[row]);
+                long previousKey = Long.MIN_VALUE;
+                for (int i = 0; i < valueCount; i++) {
+                    long key = computeKey(input.type().decodeDouble(reader.values[i]));
+                    if (key != previousKey && isWithinHardBounds(key)) {
+                        keys.addValue(row, key);
+                    }
+                    previousKey = key;
                 }
-                previousKey = key;
             }
         };
     }
 
-    @Override
-    ObjectNode reducePartials(List<PartialAggregate> partials, AggregationReducer reducer) {
-        Map<Object, MergedBucket> merged = mergeBuckets(partials);
-        if (minDocCount == 0) {
-            addEmptyBuckets(merged, reducer.budget);
+    /** Replaces the values of {@code block} with their keys. */
+    private void convertValues(RowBlock block) {
+        NumericType type = input.type();
+        int keyCount = 0;
+        for (int i = 0; i < block.count; i++) {
+            long key = computeKey(type.decodeDouble(block.values[i]));
+            block.rows[keyCount] = block.rows[i];
+            block.values[keyCount] = key;
+            keyCount += isWithinHardBounds(key) ? 1 : 0;
         }
-        ObjectNode result = createResult(keyed);
-        merged.values().stream()
-                .filter(bucket -> bucket.docCount >= minDocCount)
-                .sorted(order.comparator())
-                .forEachOrdered(bucket -> {
-                    double start = (Long) bucket.key * interval + offset;
-                    ObjectNode json = addBucket(result, input.formatValue(start));
-                    input.putFormattedValue(json, "key", start);
-                    renderBucket(bucket, json.put("key", start), reducer);
-                });
-        return result;
+        block.count = keyCount;
     }
 
-    private void addEmptyBuckets(Map<Object, MergedBucket> merged, BucketBudget budget) {
-        LongSummaryStatistics keys =
-                merged.keySet().stream().mapToLong(Long.class::cast).summaryStatistics();
-        long firstKey = Double.isFinite(extendedBounds.min())
-                ? Math.min(keys.getMin(), computeKey(extendedBounds.min()))
-                : keys.getMin();
-        long lastKey = Double.isFinite(extendedBounds.max())
-                ? Math.max(keys.getMax(), computeKey(extendedBounds.max()))
-                : keys.getMax();
-        if (firstKey <= lastKey) {
-            budget.checkCapacity(lastKey - firstKey + 1);
-            for (long key = firstKey; key <= lastKey; key++) {
-                merged.computeIfAbsent(key, MergedBucket::new);
+    private boolean isWithinHardBounds(long key) {
+        return key * interval >= hardBounds.min() && key * interval <= hardBounds.max();
+    }
+
+    @Override
+    void writeResult(PartialRows partials, AggregationReducer reducer) {
+        MergedBuckets merged =
+                minDocCount == 0 ? mergeWithEmptyBuckets(partials, reducer) : new MergedBuckets(partials, 0, reducer);
+        int[] ordinals = order.selectFirst(
+                merged, merged.buckets.filterByCount(merged.listOrdinals(), minDocCount), Integer.MAX_VALUE);
+        double[] starts = new double[ordinals.length];
+        Arrays.setAll(starts, i -> merged.buckets.keys()[ordinals[i]] * interval + offset);
+        writeBuckets(
+                merged,
+                ordinals,
+                keyed ? i -> input.formatValue(starts[i]) : null,
+                i -> {
+                    input.writeFormattedValue(reducer.generator, "key", starts[i]);
+                    reducer.generator.writeNumberProperty("key", starts[i]);
+                },
+                reducer);
+    }
+
+    private MergedBuckets mergeWithEmptyBuckets(PartialRows partials, AggregationReducer reducer) {
+        long firstKey = Double.isFinite(extendedBounds.min()) ? computeKey(extendedBounds.min()) : Long.MAX_VALUE;
+        long lastKey = Double.isFinite(extendedBounds.max()) ? computeKey(extendedBounds.max()) : Long.MIN_VALUE;
+        for (int node = 0; node < partials.rows().length; node++) {
+            long[] keys = partials.partials().get(node).keys();
+            for (int i = partials.getFirstBucket(node); i < partials.getEndBucket(node); i++) {
+                firstKey = Math.min(firstKey, keys[i]);
+                lastKey = Math.max(lastKey, keys[i]);
             }
         }
+        long keyCount = firstKey <= lastKey ? lastKey - firstKey + 1 : 0;
+        reducer.budget.checkCapacity(keyCount);
+        MergedBuckets merged = new MergedBuckets(partials, (int) keyCount, reducer);
+        for (int i = 0; i < keyCount; i++) {
+            merged.assignOrdinal(firstKey + i);
+        }
+        return merged;
     }
 }

@@ -1,17 +1,13 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.core.Json;
-import dev.tidemark.index.search.aggregation.PartialAggregate.Statistics;
-import dev.tidemark.index.search.cache.CachedSegment;
-import java.io.IOException;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.Objects;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /** A {@code stats}, {@code min}, {@code max}, {@code avg} or {@code sum} aggregation. */
 final class MetricAggregation extends Aggregation {
-    static final List<String> METRICS = List.of("min", "max", "avg", "sum");
+    private static final List<String> METRICS = List.of("min", "max", "avg", "sum");
 
     private final String type;
     private final NumericValues input;
@@ -28,62 +24,52 @@ final class MetricAggregation extends Aggregation {
     }
 
     @Override
-    SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException {
-        NumericValues.Reader reader = input.openReader(segment);
-        return (docId, accumulator) -> {
-            int valueCount = reader.readValues(docId);
-            for (int i = 0; i < valueCount; i++) {
-                ((Accumulator.Metric) accumulator).statistics().accept(reader.getDouble(i));
+    Aggregator createAggregator(AggregationContext context) {
+        return new MetricAggregator(input);
+    }
+
+    private static double[] mergeStatistics(PartialRows partials) {
+        double[] merged = Statistics.growArray(new double[0], 1);
+        for (int node = 0; node < partials.rows().length; node++) {
+            if (partials.rows()[node] != PartialRows.NO_ROW) {
+                Statistics.addSet(merged, 0, partials.partials().get(node).statistics(), partials.rows()[node]);
             }
-        };
+        }
+        return merged;
     }
 
     @Override
-    PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive) {
-        DoubleSummaryStatistics values = ((Accumulator.Metric) accumulator).statistics();
-        return new PartialAggregate(
-                new Statistics(values.getCount(), values.getSum(), values.getMin(), values.getMax()),
-                List.of(),
-                0,
-                0,
-                null);
-    }
-
-    /**
-     * Returns {@code metric}, one of {@link #METRICS} or {@code count}. Without values, min and max are infinite and
-     * avg is NaN.
-     */
-    static double computeMetric(List<PartialAggregate> partials, String metric) {
-        var statistics = partials.stream().map(partial -> Objects.requireNonNull(partial.statistics()));
-        return switch (metric) {
-            case "min" -> statistics.mapToDouble(Statistics::min).reduce(Double.POSITIVE_INFINITY, Math::min);
-            case "max" -> statistics.mapToDouble(Statistics::max).reduce(Double.NEGATIVE_INFINITY, Math::max);
-            case "sum" -> statistics.mapToDouble(Statistics::sum).sum();
-            case "count" -> (double) statistics.mapToLong(Statistics::count).sum();
-            default -> computeMetric(partials, "sum") / computeMetric(partials, "count");
-        };
+    @Nullable
+    ToDoubleFunction<PartialRows> resolveOrderPath(String path) {
+        String suffix = path.startsWith(name + ".") ? path.substring(name.length() + 1) : "";
+        boolean stats = type.equals("stats");
+        if (stats ? suffix.equals("count") || METRICS.contains(suffix) : path.equals(name) || suffix.equals("value")) {
+            return partials ->
+                    Statistics.computeMetric(mergeStatistics(partials), partials.sumCounts(), stats ? suffix : type);
+        }
+        return null;
     }
 
     @Override
-    ObjectNode reducePartials(List<PartialAggregate> partials, AggregationReducer reducer) {
-        ObjectNode result = Json.MAPPER.createObjectNode();
-        long count = (long) computeMetric(partials, "count");
+    void writeResult(PartialRows partials, AggregationReducer reducer) {
+        JsonGenerator generator = reducer.generator;
+        long count = partials.sumCounts();
+        double[] statistics = mergeStatistics(partials);
         boolean stats = type.equals("stats");
         if (stats) {
-            result.put("count", count);
+            generator.writeNumberProperty("count", count);
         }
         for (String metric : stats ? METRICS : List.of(type)) {
             String key = stats ? metric : "value";
             if (count == 0 && !metric.equals("sum")) {
-                result.putNull(key);
+                generator.writeNullProperty(key);
                 continue;
             }
-            double value = computeMetric(partials, metric);
-            result.put(key, value);
+            double value = Statistics.computeMetric(statistics, count, metric);
+            generator.writeNumberProperty(key, value);
             if (count > 0 || !stats) {
-                input.putFormattedValue(result, key, value);
+                input.writeFormattedValue(generator, key, value);
             }
         }
-        return result;
     }
 }

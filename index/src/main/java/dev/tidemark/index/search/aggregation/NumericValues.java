@@ -6,12 +6,9 @@ import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.query.DateMath;
 import java.io.IOException;
 import java.math.RoundingMode;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.SortedNumericDocValues;
-import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The numeric input of an aggregation.
@@ -23,36 +20,8 @@ record NumericValues(
         NumericType type,
         DateMath dateMath,
         @Nullable Long missingValue) {
-    /** The encoded values of one segment's documents. */
-    final class Reader {
-        private final SortedNumericDocValues docValues;
-        long[] values = new long[1];
-
-        private Reader(SortedNumericDocValues docValues) {
-            this.docValues = docValues;
-        }
-
-        /** Reads a document's values into {@code values}, ascending, and returns their number. */
-        int readValues(int docId) throws IOException {
-            if (!docValues.advanceExact(docId)) {
-                values[0] = missingValue == null ? 0 : missingValue;
-                return missingValue == null ? 0 : 1;
-            }
-            int valueCount = docValues.docValueCount();
-            values = ArrayUtil.growNoCopy(values, valueCount);
-            for (int i = 0; i < valueCount; i++) {
-                values[i] = docValues.nextValue();
-            }
-            return valueCount;
-        }
-
-        double getDouble(int valueIndex) {
-            return type.decodeDouble(values[valueIndex]);
-        }
-    }
-
-    Reader openReader(CachedSegment segment) throws IOException {
-        return new Reader(DocValues.getSortedNumeric(segment.getReader(), fieldName));
+    ValueReader openReader(CachedSegment segment) throws IOException {
+        return new ValueReader(segment, fieldName, false, missingValue);
     }
 
     /** Returns the encoded form of a value in the request. */
@@ -73,9 +42,20 @@ record NumericValues(
                 : range.getDouble(key, defaultValue);
     }
 
-    /** Rounds {@code bound} as a value of the field is rounded when it is indexed. */
-    double roundBound(double bound) {
-        return type == NumericType.FLOAT ? (double) (float) bound : bound;
+    /**
+     * Returns the encoded value nearest to {@code bound} in a floating-point field, as for indexed values. In another
+     * field, returns the lowest value that is at least {@code bound} as a double, or else the highest long.
+     */
+    long encodeBound(double bound) {
+        if (type.isFloatingPoint()) {
+            // -0.0 has the lower encoding of the two zeros.
+            return type.encodeDouble(bound == 0 ? -0.0 : bound);
+        }
+        long value = (long) Math.ceil(bound);
+        while (value > Long.MIN_VALUE && (double) (value - 1) >= bound) {
+            value--;
+        }
+        return value;
     }
 
     private boolean isFormatted() {
@@ -90,10 +70,10 @@ record NumericValues(
         };
     }
 
-    /** Adds the {@code _as_string} form of the property {@code key}, which dates and booleans have. */
-    void putFormattedValue(ObjectNode object, String key, double value) {
+    /** Writes the {@code _as_string} form of the property {@code key}, which dates and booleans have. */
+    void writeFormattedValue(JsonGenerator generator, String key, double value) {
         if (isFormatted()) {
-            object.put(key + "_as_string", formatValue(value));
+            generator.writeStringProperty(key + "_as_string", formatValue(value));
         }
     }
 }

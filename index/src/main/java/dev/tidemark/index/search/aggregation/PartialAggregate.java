@@ -4,25 +4,28 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's result of one aggregation: statistics for a metric, or else buckets.
+ * One node's result of one aggregation, in all exported buckets of its parent. The index of a parent bucket is its row.
+ * A metric has one element of {@code counts} for each row. A bucket aggregation has one for each bucket, and its buckets
+ * are the rows of its {@code children}.
  *
- * @param omittedDocCount the documents in the buckets that the node omitted
- * @param maxOmittedCount an upper bound on the count of an omitted bucket that could be in the merged result
- * @param termRun all of the node's terms, instead of {@code buckets}, if they are many
+ * @param counts the number of values of a metric, or of documents in a bucket
+ * @param statistics for each row of a metric, the {@link Statistics#LENGTH} numbers of its statistics
+ * @param bucketOffsets the buckets of row {@code i} are those from element {@code i} to element {@code i + 1}
+ * @param keys by bucket, unless there are {@code terms}
+ * @param omittedDocCounts by row, the documents in the buckets that the node omitted
+ * @param maxOmittedCounts by row, an upper bound on the count of an omitted bucket that could be in the merged result
  */
 public record PartialAggregate(
-        @Nullable Statistics statistics,
-        List<Bucket> buckets,
-        long omittedDocCount,
-        long maxOmittedCount,
-        @Nullable TermRun termRun) {
-    /** The statistics of a set of values. */
-    public record Statistics(long count, double sum, double min, double max) {}
-
-    /** One bucket. Its key is {@code term}, or {@code number} if that is null. */
-    public record Bucket(@Nullable String term, long number, long docCount, List<PartialAggregate> children) {
-        Object getKey() {
-            return term == null ? Long.valueOf(number) : term;
-        }
+        long[] counts,
+        double[] statistics,
+        int[] bucketOffsets,
+        long[] keys,
+        @Nullable TermList terms,
+        long[] omittedDocCounts,
+        long[] maxOmittedCounts,
+        List<PartialAggregate> children) {
+    static PartialAggregate ofMetric(long[] counts, double[] statistics) {
+        long[] none = new long[0];
+        return new PartialAggregate(counts, statistics, new int[0], none, null, none, none, List.of());
     }
 }

@@ -1,23 +1,18 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.index.search.cache.CachedSegment;
-import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** A {@code range} aggregation. A bucket's key is the index of its range. */
 final class RangeAggregation extends BucketAggregation {
     private static final int MAX_RANGE_COUNT = 1024;
 
-    /** The highest end among the ranges up to each index. */
-    private final double[] highestEnds;
-
-    private record Range(String key, double from, double to) {}
+    record Range(String key, double from, double to) {}
 
     private final NumericValues input;
     private final List<Range> ranges = new ArrayList<>();
@@ -39,11 +34,6 @@ final class RangeAggregation extends BucketAggregation {
                     "[ranges] of aggregation [" + name + "] must have 1 to " + MAX_RANGE_COUNT + " elements");
         }
         ranges.sort(Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to));
-        highestEnds = new double[ranges.size()];
-        for (int i = 0; i < highestEnds.length; i++) {
-            highestEnds[i] = Math.max(
-                    input.roundBound(ranges.get(i).to()), i == 0 ? Double.NEGATIVE_INFINITY : highestEnds[i - 1]);
-        }
     }
 
     private String formatBound(double bound) {
@@ -56,61 +46,32 @@ final class RangeAggregation extends BucketAggregation {
     }
 
     @Override
-    SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException {
-        SubAggregations.BucketCollector collector = children.openSegment(segment, budget);
-        NumericValues.Reader reader = input.openReader(segment);
-        return (docId, accumulator) -> {
-            int valueCount = reader.readValues(docId);
-            int valueIndex = 0;
-            int firstIndex = valueCount == 0 ? 0 : countRangesBelow(reader.getDouble(0));
-            // Values and range starts both ascend, so one pass finds the lowest value at or above each start.
-            for (int i = firstIndex; i < ranges.size() && valueIndex < valueCount; i++) {
-                while (valueIndex < valueCount
-                        && reader.getDouble(valueIndex)
-                                < input.roundBound(ranges.get(i).from())) {
-                    valueIndex++;
-                }
-                if (valueIndex < valueCount
-                        && reader.getDouble(valueIndex)
-                                < input.roundBound(ranges.get(i).to())) {
-                    collector.collectDocument(docId, getOrCreateBucket(accumulator, (long) i, budget));
-                }
-            }
-        };
-    }
-
-    /** Returns how many leading ranges all end at or below {@code value}. */
-    private int countRangesBelow(double value) {
-        int low = 0;
-        for (int high = highestEnds.length; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (highestEnds[middle] <= value) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+    Aggregator createAggregator(AggregationContext context) {
+        return new BucketAggregator(this, new RangeKeys(input, ranges), null, context);
     }
 
     @Override
-    ObjectNode reducePartials(List<PartialAggregate> partials, AggregationReducer reducer) {
-        Map<Object, MergedBucket> merged = mergeBuckets(partials);
-        ObjectNode result = createResult(keyed);
-        for (int i = 0; i < ranges.size(); i++) {
-            Range range = ranges.get(i);
-            ObjectNode json = addBucket(result, range.key());
-            if (!keyed) {
-                json.put("key", range.key());
-            }
-            if (Double.isFinite(range.from())) {
-                input.putFormattedValue(json.put("from", range.from()), "from", range.from());
-            }
-            if (Double.isFinite(range.to())) {
-                input.putFormattedValue(json.put("to", range.to()), "to", range.to());
-            }
-            renderBucket(merged.computeIfAbsent((long) i, MergedBucket::new), json, reducer);
+    void writeResult(PartialRows partials, AggregationReducer reducer) {
+        MergedBuckets merged = new MergedBuckets(partials, ranges.size(), reducer);
+        int[] ordinals = new int[ranges.size()];
+        Arrays.setAll(ordinals, merged::assignOrdinal);
+        writeBuckets(
+                merged,
+                ordinals,
+                keyed ? i -> ranges.get(i).key() : null,
+                i -> writeKey(ranges.get(i), reducer.generator),
+                reducer);
+    }
+
+    private void writeKey(Range range, JsonGenerator generator) {
+        if (!keyed) {
+            generator.writeStringProperty("key", range.key());
         }
-        return result;
+        if (Double.isFinite(range.from())) {
+            input.writeFormattedValue(generator.writeNumberProperty("from", range.from()), "from", range.from());
+        }
+        if (Double.isFinite(range.to())) {
+            input.writeFormattedValue(generator.writeNumberProperty("to", range.to()), "to", range.to());
+        }
     }
 }

@@ -3,77 +3,67 @@ package dev.tidemark.index.search.aggregation;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.util.BytesRef;
 
 /**
- * Numbers the terms of a field alike in all segments of the node, so that a search counts them in one array. It is
- * bounded; a term without a number is counted in a map. Thread-safe.
+ * Numbers the terms of a field alike in all segments of the node, so that a search groups documents without reading
+ * terms. A new segment changes no number. Once the numbering is full, it assigns no further number. Thread-safe.
  */
 final class TermNumbering {
-    static final int NO_NUMBER = -1;
-    private static final int MAX_FIELD_COUNT = 16;
+    /** For all fields together. One field takes at most half. */
+    private static final long MAX_TOTAL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 1L << 31);
 
-    /** A term takes up to about 200 bytes, so all numberings take at most a sixteenth of the heap. */
-    private static final int MAX_TERM_COUNT =
-            (int) Math.min(Character.MAX_VALUE, Runtime.getRuntime().maxMemory() / 16 / 200 / MAX_FIELD_COUNT);
+    private static final int MAX_FIELD_COUNT = 1024;
 
-    private static final int MAX_TERM_LENGTH = 64;
+    /** A full numbering is replaced at this age, which frees the numbers of terms that no document has any more. */
+    private static final Duration RETENTION = Duration.ofMinutes(10);
 
     private static final AtomicLong NEXT_ID = new AtomicLong();
 
-    /** The expiry frees the numbers of terms that no document has any more. */
     private static final LoadingCache<String, TermNumbering> BY_FIELD = Caffeine.newBuilder()
             .maximumSize(MAX_FIELD_COUNT)
-            .expireAfterWrite(Duration.ofHours(1))
+            .expireAfterAccess(RETENTION)
             .executor(Runnable::run)
-            .build(_ -> new TermNumbering());
+            .build(_ -> new TermNumbering(MAX_TOTAL_BYTES / 2));
 
     final long id = NEXT_ID.incrementAndGet();
-    private final Map<String, Integer> numbers = new ConcurrentHashMap<>();
+    private final long creationNanos = System.nanoTime();
+    private final long maxBytes;
+    private final TermPool pool = new TermPool();
+    private volatile long heapBytes;
+    private volatile boolean full;
 
-    /** An element is written before its number is published. */
-    private final String[] terms = new String[MAX_TERM_COUNT];
-
-    private TermNumbering() {}
+    TermNumbering(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
 
     static TermNumbering ofField(String fieldName) {
-        return BY_FIELD.get(fieldName);
-    }
-
-    int findNumber(String term) {
-        return numbers.getOrDefault(term, NO_NUMBER);
-    }
-
-    int assignNumber(String term) {
-        int number = findNumber(term);
-        return number != NO_NUMBER || term.length() > MAX_TERM_LENGTH || numbers.size() == MAX_TERM_COUNT
-                ? number
-                : addTerm(term);
-    }
-
-    private synchronized int addTerm(String term) {
-        int number = numbers.size();
-        if (number < MAX_TERM_COUNT && !numbers.containsKey(term)) {
-            terms[number] = term;
-            numbers.put(term, number);
+        TermNumbering numbering = BY_FIELD.get(fieldName);
+        if (numbering.full && System.nanoTime() - numbering.creationNanos > RETENTION.toNanos()) {
+            BY_FIELD.asMap().remove(fieldName, numbering);
         }
-        return findNumber(term);
+        return numbering;
     }
 
-    String getTerm(int number) {
-        String term = terms[number];
-        if (term != null) {
-            return term;
+    /** Returns {@link TermPool#NO_NUMBER} for a term that will never have a number. */
+    synchronized int assignNumber(BytesRef term) {
+        if (full) {
+            return pool.findNumber(term);
         }
-        // The caller has read the number without synchronization.
-        synchronized (this) {
-            return terms[number];
+        int number = pool.assignNumber(term);
+        if (pool.getHeapBytes() != heapBytes) {
+            heapBytes = pool.getHeapBytes();
+            long totalBytes = BY_FIELD.asMap().values().stream()
+                    .mapToLong(numbering -> numbering.heapBytes)
+                    .sum();
+            full = heapBytes > maxBytes || totalBytes > MAX_TOTAL_BYTES;
         }
+        return number;
     }
 
-    int getTermCount() {
-        return numbers.size();
+    /** The result has every number that the caller has read, with or without synchronization. */
+    synchronized TermList getTerms() {
+        return pool.getTerms();
     }
 }

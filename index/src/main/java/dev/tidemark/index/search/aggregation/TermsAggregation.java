@@ -1,31 +1,19 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.mapping.NumericType;
-import dev.tidemark.index.search.cache.CachedSegment;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.apache.lucene.util.automaton.RegExp;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A {@code terms} aggregation, with exact counts. A node first exports only its top buckets and a bound on the others;
@@ -34,48 +22,50 @@ import tools.jackson.databind.node.ObjectNode;
 final class TermsAggregation extends BucketAggregation {
     private static final int MAX_REGEX_LENGTH = 1000;
 
-    final String fieldName;
-    final @Nullable String missingTerm;
+    /** Standard deviations by which a bucket of the result may fall below its expected count on one node. */
+    private static final int COUNT_MARGIN = 4;
 
-    /** Whether this is the one aggregation of all matches, and needs only the terms with the highest counts. */
-    final boolean acceptsRuns;
+    /** A node omits no bucket above this ratio of the count that enters its own top buckets. */
+    private static final double MAX_OMITTED_COUNT_RATIO = 1.0 / 3;
+
+    /** If a node must export this ratio of its buckets, their counts are too even to rule out the others. */
+    private static final double MAX_EXPORTED_RATIO = 0.25;
+
+    private final String fieldName;
+    private final @Nullable String missingTerm;
 
     /** Null for a keyword field. */
     private final @Nullable NumericValues numericInput;
 
     private final int size;
-    private final long nodeSize;
+    private final int minNodeSize;
     private final int minDocCount;
     private final BucketOrder order;
-    private final Predicate<Object> keyFilter;
-    private final boolean byCount;
+    /** Tests a key in the form of {@link Buckets#getKey}; null without {@code include} and {@code exclude}. */
+    private final @Nullable Predicate<Object> keyFilter;
 
-    /** Whether the counts alone decide which buckets are in the result. */
-    private final boolean selectsByCount;
+    private final boolean byCount;
 
     TermsAggregation(
             String name,
             JsonObjectReader parameters,
+            String fieldName,
             @Nullable NumericValues numericInput,
-            List<Aggregation> children,
-            boolean topLevel) {
+            List<Aggregation> children) {
         super(name, children);
         this.numericInput = numericInput;
-        fieldName = parameters.getString("field");
+        this.fieldName = fieldName;
         missingTerm = parameters.findString("missing");
         size = parameters.getInt("size", 10, 1, Integer.MAX_VALUE);
-        nodeSize = Math.max(parameters.getInt("shard_size", 1, 1, Integer.MAX_VALUE), 4L * size + 60);
+        minNodeSize = parameters.getInt("shard_size", 1, 1, Integer.MAX_VALUE);
         minDocCount = parameters.getInt("min_doc_count", 1, 1, Integer.MAX_VALUE);
         order = BucketOrder.parseOrder(parameters, children, true);
         byCount = order.criteria().getFirst().equals(BucketOrder.COUNT_DESCENDING)
                 && order.criteria().stream().skip(1).allMatch(BucketOrder.KEY_ASCENDING::equals);
-        selectsByCount = byCount
-                && minDocCount == 1
-                && parameters.findNode("include") == null
-                && parameters.findNode("exclude") == null;
-        acceptsRuns = selectsByCount && topLevel && children.isEmpty();
-        keyFilter = parseKeyFilter(parameters, "include", true)
-                .and(parseKeyFilter(parameters, "exclude", false).negate());
+        keyFilter = parameters.findNode("include") == null && parameters.findNode("exclude") == null
+                ? null
+                : parseKeyFilter(parameters, "include", true)
+                        .and(parseKeyFilter(parameters, "exclude", false).negate());
     }
 
     private Predicate<Object> parseKeyFilter(JsonObjectReader parameters, String key, boolean defaultResult) {
@@ -87,7 +77,8 @@ final class TermsAggregation extends BucketAggregation {
             Set<Object> keys = new HashSet<>();
             parameters
                     .listStrings(key)
-                    .forEach(value -> keys.add(numericInput == null ? value : numericInput.parseValue(value)));
+                    .forEach(value ->
+                            keys.add(numericInput == null ? new BytesRef(value) : numericInput.parseValue(value)));
             return keys::contains;
         }
         String regex = parameters.getString(key);
@@ -100,7 +91,7 @@ final class TermsAggregation extends BucketAggregation {
             measureExpandedLength(expression);
             CharacterRunAutomaton automaton = new CharacterRunAutomaton(
                     Operations.determinize(expression.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
-            return term -> automaton.run((String) term);
+            return term -> automaton.run(((BytesRef) term).utf8ToString());
         } catch (TooComplexToDeterminizeException e) {
             throw new IllegalArgumentException("the regular expression in [" + key + "] is too complex", e);
         }
@@ -131,154 +122,119 @@ final class TermsAggregation extends BucketAggregation {
     }
 
     @Override
-    SegmentCollector openSegment(CachedSegment segment, BucketBudget budget) throws IOException {
+    Aggregator createAggregator(AggregationContext context) {
         if (numericInput == null) {
-            return new KeywordCollector(this, segment, budget);
+            TermKeys keys = new TermKeys(TermNumbering.ofField(fieldName), fieldName, missingTerm, context::addBytes);
+            return new BucketAggregator(this, keys::openSegment, keys, context);
         }
-        SubAggregations.BucketCollector collector = children.openSegment(segment, budget);
-        NumericValues.Reader reader = numericInput.openReader(segment);
-        return (docId, accumulator) -> {
-            int valueCount = reader.readValues(docId);
-            for (int i = 0; i < valueCount; i++) {
-                if (i == 0 || reader.values[i] != reader.values[i - 1]) {
-                    collector.collectDocument(docId, getOrCreateBucket(accumulator, reader.values[i], budget));
+        return new BucketAggregator(this, segment -> createKeyReader(numericInput.openReader(segment)), null, context);
+    }
+
+    private static KeyReader createKeyReader(ValueReader reader) {
+        if (reader.isSingleValued()) {
+            return reader::readBlock;
+        }
+        return (docIds, count, keys) -> {
+            for (int row = 0; row < count; row++) {
+                int valueCount = reader.readDocument(docIds[row]);
+                for (int i = 0; i < valueCount; i++) {
+                    if (i == 0 || reader.values[i] != reader.values[i - 1]) {
+                        keys.addValue(row, reader.values[i]);
+                    }
                 }
             }
         };
     }
 
     @Override
-    PartialAggregate exportPartial(Accumulator accumulator, boolean complete, boolean exhaustive) {
-        String firstCriterion = order.criteria().getFirst();
-
-        Accumulator.Buckets collected = (Accumulator.Buckets) accumulator;
-        // One bucket beyond the exported ones gives the bound on the omitted counts.
-        long neededCount =
-                selectsByCount && (complete || !exhaustive) ? (complete ? size : nodeSize) + 1 : Long.MAX_VALUE;
-        long unlistedCount = 0;
-        if (collected.hasTermRuns()) {
-            TermRun run = collected.takeMergedRun();
-            if (neededCount == Long.MAX_VALUE) {
-                return new PartialAggregate(null, List.of(), 0, 0, run);
-            }
-            unlistedCount = run.selectTopTerms(
-                    neededCount, (term, docCount) -> collected.buckets.put(term, Accumulator.Bucket.ofCount(docCount)));
-        } else if (collected.termCounts != null) {
-            unlistedCount = collected.termCounts.moveToBuckets(collected.buckets, neededCount);
+    Selection selectBuckets(Buckets buckets, int[] ordinals, boolean complete, boolean exhaustive) {
+        int[] candidates = complete && minDocCount > 1 ? buckets.filterByCount(ordinals, minDocCount) : ordinals;
+        if (keyFilter != null) {
+            candidates = Arrays.stream(candidates)
+                    .filter(ordinal -> keyFilter.test(buckets.getKey(ordinal)))
+                    .toArray();
         }
-        List<Map.Entry<Object, Accumulator.Bucket>> buckets = new ArrayList<>(collected.buckets.entrySet());
-        buckets.removeIf(
-                bucket -> !keyFilter.test(bucket.getKey()) || (complete && bucket.getValue().docCount < minDocCount));
-        Comparator<Map.Entry<Object, Accumulator.Bucket>> byKey = Map.Entry.comparingByKey(BucketOrder::compareKeys);
-        long keptCount = buckets.size();
-        // Buckets under min_doc_count are not part of sum_other_doc_count, and only their merged counts identify them.
-        if (byCount && (complete || (!exhaustive && minDocCount == 1))) {
-            keptCount = Math.min(keptCount, complete ? size : nodeSize);
-            selectTop(
-                    buckets,
-                    (int) keptCount,
-                    Comparator.<Map.Entry<Object, Accumulator.Bucket>>comparingLong(
-                                    bucket -> -bucket.getValue().docCount)
-                            .thenComparing(byKey));
+        String firstCriterion = order.criteria().getFirst();
+        int[] selected = candidates;
+        long maxOmittedCount = 0;
+        if (byCount && complete) {
+            selected = Buckets.selectFirst(
+                    buckets.filterByCount(candidates, buckets.findCountAtRank(candidates, size)),
+                    size,
+                    (left, right) -> {
+                        int result = -buckets.compareCounts(left, right);
+                        return result == 0 ? buckets.compareKeys(left, right) : result;
+                    });
+        } else if (byCount && !exhaustive && minDocCount == 1) {
+            // Buckets under a higher min_doc_count are not in sum_other_doc_count, and only merged counts identify
+            // them.
+            long minCount = computeMinExportedCount(buckets, candidates);
+            int[] highest = buckets.filterByCount(candidates, minCount);
+            if (highest.length < candidates.length * MAX_EXPORTED_RATIO) {
+                selected = highest;
+                maxOmittedCount = minCount - 1;
+            }
         } else if (firstCriterion.startsWith("_key ") && minDocCount == 1) {
             // A key among the first of all nodes is among the first of each node that has it.
-            keptCount = Math.min(keptCount, size);
-            selectTop(
-                    buckets,
-                    (int) keptCount,
-                    firstCriterion.equals(BucketOrder.KEY_DESCENDING) ? byKey.reversed() : byKey);
+            int sign = firstCriterion.equals(BucketOrder.KEY_DESCENDING) ? -1 : 1;
+            selected = Buckets.selectFirst(candidates, size, (left, right) -> sign * buckets.compareKeys(left, right));
         }
-        LongSummaryStatistics omitted = buckets.stream()
-                .skip(keptCount)
-                .mapToLong(bucket -> bucket.getValue().docCount)
-                .summaryStatistics();
-        return new PartialAggregate(
-                null,
-                exportBuckets(buckets.subList(0, (int) keptCount), complete, exhaustive),
-                omitted.getSum() + unlistedCount,
-                byCount && !complete ? Math.max(0, omitted.getMax()) : 0,
-                null);
+        return new Selection(selected, buckets.sumCounts(candidates) - buckets.sumCounts(selected), maxOmittedCount);
     }
 
-    /** Moves the first {@code count} elements under {@code comparator} to the front, in any order, in linear time. */
-    private static <T> void selectTop(List<T> elements, int count, Comparator<T> comparator) {
-        if (count < elements.size()) {
-            @SuppressWarnings("unchecked")
-            T[] array = (T[]) elements.toArray();
-            ArrayUtil.select(array, 0, array.length, count, comparator);
-            Collections.copy(elements, Arrays.asList(array));
-        }
+    /**
+     * Returns a count below which buckets are unlikely to be needed to prove the merged result. Ids are hashed to shards,
+     * so a node's counts are Poisson samples of the merged counts.
+     */
+    private long computeMinExportedCount(Buckets buckets, int[] ordinals) {
+        double entryCount = (double) buckets.findCountAtRank(ordinals, size);
+        long minCount = (long)
+                Math.min(entryCount * MAX_OMITTED_COUNT_RATIO, entryCount - COUNT_MARGIN * Math.sqrt(entryCount));
+        return minNodeSize > size ? Math.min(minCount, buckets.findCountAtRank(ordinals, minNodeSize)) : minCount;
     }
 
     @Override
-    ObjectNode reducePartials(List<PartialAggregate> nodePartials, AggregationReducer reducer) {
-        List<PartialAggregate> partials = nodePartials.stream().anyMatch(partial -> partial.termRun() != null)
-                ? List.of(mergeExhaustivePartials(nodePartials))
-                : nodePartials;
-        Collection<MergedBucket> merged = mergeBuckets(partials).values();
-        List<MergedBucket> selected = merged.stream()
-                .filter(bucket -> bucket.docCount >= minDocCount)
-                .sorted(order.comparator())
-                .limit(size)
-                .toList();
-        long maxOmittedCount =
-                partials.stream().mapToLong(PartialAggregate::maxOmittedCount).sum();
-        long entryCount = selected.size() < size ? minDocCount : selected.getLast().docCount;
-        // The result is exact if no bucket with an uncertain count, seen or unseen, can reach the selected ones.
-        if (maxOmittedCount > 0
-                && (maxOmittedCount >= entryCount
-                        || merged.stream()
-                                .anyMatch(bucket -> bucket.coveredOmittedCount < maxOmittedCount
-                                        && bucket.docCount + maxOmittedCount - bucket.coveredOmittedCount
-                                                >= entryCount))) {
+    void writeResult(PartialRows partials, AggregationReducer reducer) {
+        MergedBuckets merged = new MergedBuckets(partials, 0, reducer);
+        Buckets buckets = merged.buckets;
+        int[] candidates = buckets.filterByCount(merged.listOrdinals(), minDocCount);
+        int[] selected = order.selectFirst(merged, candidates, size);
+        if (!isExact(merged, selected.length < size ? minDocCount : buckets.docCounts()[selected[size - 1]])) {
             reducer.markInexact();
+            return;
         }
-        long otherCount =
-                partials.stream().mapToLong(PartialAggregate::omittedDocCount).sum()
-                        + merged.stream()
-                                .mapToLong(bucket -> bucket.docCount)
-                                .filter(count -> count >= minDocCount)
-                                .sum()
-                        - selected.stream().mapToLong(bucket -> bucket.docCount).sum();
-        ObjectNode result = Json.MAPPER
-                .createObjectNode()
-                .put("doc_count_error_upper_bound", 0)
-                .put("sum_other_doc_count", otherCount);
-        ArrayNode buckets = result.putArray("buckets");
-        selected.forEach(bucket -> renderBucket(bucket, renderKey(bucket.key, buckets.addObject()), reducer));
-        return result;
+        reducer.generator
+                .writeNumberProperty("doc_count_error_upper_bound", 0)
+                .writeNumberProperty(
+                        "sum_other_doc_count",
+                        merged.omittedDocCount + buckets.sumCounts(candidates) - buckets.sumCounts(selected));
+        writeBuckets(merged, selected, null, i -> writeKey(buckets.getKey(selected[i]), reducer.generator), reducer);
     }
 
-    /** A node sends a run only in an exhaustive search, in which every node sends all of its terms. */
-    private PartialAggregate mergeExhaustivePartials(List<PartialAggregate> partials) {
-        List<TermRun> runs = new ArrayList<>();
-        for (PartialAggregate partial : partials) {
-            runs.add(
-                    partial.termRun() != null
-                            ? partial.termRun()
-                            : TermRun.fromCounts(partial.buckets().stream()
-                                    .collect(Collectors.toMap(
-                                            bucket -> (String) bucket.getKey(),
-                                            PartialAggregate.Bucket::docCount,
-                                            Long::sum))));
+    /** Returns whether no bucket with an uncertain count, exported or not, can reach {@code entryCount}. */
+    private static boolean isExact(MergedBuckets merged, long entryCount) {
+        if (merged.maxOmittedCount == 0) {
+            return true;
         }
-        List<PartialAggregate.Bucket> buckets = new ArrayList<>();
-        long omittedCount = TermRun.mergeRuns(runs)
-                .selectTopTerms(
-                        size,
-                        (term, docCount) -> buckets.add(new PartialAggregate.Bucket(term, 0, docCount, List.of())));
-        return new PartialAggregate(null, buckets, omittedCount, 0, null);
+        for (int ordinal : merged.listOrdinals()) {
+            long uncertainty = merged.maxOmittedCount - merged.coveredOmittedCounts[ordinal];
+            if (uncertainty > 0 && merged.buckets.docCounts()[ordinal] + uncertainty >= entryCount) {
+                return false;
+            }
+        }
+        return merged.maxOmittedCount < entryCount;
     }
 
-    private ObjectNode renderKey(Object key, ObjectNode json) {
+    private void writeKey(Object key, JsonGenerator generator) {
         if (numericInput == null) {
-            return json.put("key", (String) key);
+            generator.writeStringProperty("key", ((BytesRef) key).utf8ToString());
+        } else if (numericInput.type().isFloatingPoint()) {
+            generator.writeNumberProperty("key", numericInput.type().decodeDouble((Long) key));
+        } else {
+            numericInput.writeFormattedValue(
+                    generator.writeNumberProperty("key", (Long) key),
+                    "key",
+                    numericInput.type().decodeDouble((Long) key));
         }
-        NumericType type = numericInput.type();
-        if (type.isFloatingPoint()) {
-            return json.put("key", type.decodeDouble((Long) key));
-        }
-        numericInput.putFormattedValue(json.put("key", (Long) key), "key", type.decodeDouble((Long) key));
-        return json;
     }
 }

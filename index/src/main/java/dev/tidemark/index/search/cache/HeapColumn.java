@@ -118,6 +118,36 @@ public final class HeapColumn implements HeapCopy {
         return code == 0 ? missingValue : code - 1 + minimum;
     }
 
+    public boolean hasValue(int docId) {
+        return readCode(docId) != 0;
+    }
+
+    /**
+     * For those of the first {@code count} {@code docIds} that have a value, writes the index in {@code docIds} to {@code
+     * rows} and the value to {@code values}. Returns their number.
+     */
+    public int readPresentValues(int[] docIds, int count, int[] rows, long[] values) {
+        // A loop of its own lets the cache misses overlap.
+        for (int i = 0; i < count; i++) {
+            values[i] = readCode(docIds[i]);
+        }
+        if (dense) {
+            for (int i = 0; i < count; i++) {
+                rows[i] = i;
+                values[i] += minimum - 1;
+            }
+            return count;
+        }
+        int valueCount = 0;
+        for (int i = 0; i < count; i++) {
+            long code = values[i];
+            rows[valueCount] = i;
+            values[valueCount] = code - 1 + minimum;
+            valueCount += (int) (-code >>> 63);
+        }
+        return valueCount;
+    }
+
     /**
      * Keeps those of the first {@code count} ascending {@code docIds} whose value is in the range; returns how many.
      */

@@ -1,0 +1,22 @@
+package dev.tidemark.index.search.aggregation;
+
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
+import org.apache.lucene.search.Query;
+import tools.jackson.databind.JsonNode;
+
+/** What the aggregations of one search need from the index node that executes it. */
+public interface AggregationContext {
+    Query parseQuery(JsonNode query);
+
+    CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException;
+
+    /** Counts buckets against the search's limit. May block or throw. */
+    void addBuckets(long bucketCount);
+
+    /** Counts the bytes of terms that are about to be copied against the search's limit. May block or throw. */
+    void addBytes(long byteCount);
+
+    /** Throws if the search has timed out or is cancelled. */
+    void checkDeadline();
+}

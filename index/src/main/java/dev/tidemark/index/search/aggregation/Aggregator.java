@@ -1,0 +1,29 @@
+package dev.tidemark.index.search.aggregation;
+
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one aggregation on an index node, in all buckets of its parent. It takes a block of documents at a time.
+ * Not thread-safe.
+ */
+sealed interface Aggregator permits MetricAggregator, BucketAggregator {
+    /**
+     * Adds each of the first {@code count} {@code docIds} to the parent bucket with the ordinal at the same index of
+     * {@code parents}, or to parent 0 if that is null. Doc ids never decrease within a segment, and {@code count} is at
+     * most {@link RowBlock#CAPACITY}.
+     */
+    void collectBlock(CachedSegment segment, int[] docIds, int @Nullable [] parents, int count) throws IOException;
+
+    /** Must follow the last block of a segment. */
+    void finishSegment();
+
+    /**
+     * Returns the result whose rows are the buckets with the ordinals {@code parents}.
+     *
+     * @param complete whether the node has read every shard
+     * @param exhaustive whether every bucket that could be in the merged result must be exported
+     */
+    PartialAggregate exportPartial(int[] parents, boolean complete, boolean exhaustive);
+}

@@ -1,0 +1,129 @@
+package dev.tidemark.index.search.aggregation;
+
+import java.util.Arrays;
+import org.apache.lucene.internal.hppc.BitMixer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns consecutive ordinals to the buckets of one aggregation. A bucket is a key within a parent bucket. A hash table
+ * holds all of them; an array indexed by parent and key answers first, once the lookups have paid for it. Not thread-safe.
+ */
+final class BucketTable {
+    /** Allocating this many array elements costs less than one hash lookup. */
+    private static final int DENSE_ELEMENTS_PER_LOOKUP = 24;
+
+    /** With {@link #DENSE_ELEMENTS_PER_BUCKET}, bounds the array's length by the number of buckets. */
+    private static final int DENSE_BASE_LENGTH = 1 << 14;
+
+    private static final int DENSE_ELEMENTS_PER_BUCKET = 32;
+
+    int[] parents = new int[16];
+    long[] keys = new long[16];
+    int bucketCount;
+
+    /** Open addressing. Here and in {@link #denseOrdinals}, an element is one more than an ordinal, or 0. */
+    private int[] hashSlots = new int[32];
+
+    private int[] denseOrdinals = new int[0];
+    private long denseMinKey;
+    private int denseKeyCount;
+    private int denseParentCount;
+
+    /** The lookups outside the bounds of {@link #denseOrdinals} since it was built. */
+    private long uncoveredLookupCount;
+
+    private long minKey = Long.MAX_VALUE;
+    private long maxKey = Long.MIN_VALUE;
+    private int parentCount;
+
+    /** Finds or adds the bucket of each of the first {@code count} keys. Null {@code blockParents} are all 0. */
+    void assignOrdinals(int @Nullable [] blockParents, long[] blockKeys, int count, int[] ordinals) {
+        int[] dense = denseOrdinals;
+        long firstKey = denseMinKey;
+        int keyCount = denseKeyCount;
+        int coveredParentCount = denseParentCount;
+        int uncoveredCount = 0;
+        int signs = 0;
+        for (int i = 0; i < count; i++) {
+            int parent = blockParents == null ? 0 : blockParents[i];
+            long offset = blockKeys[i] - firstKey;
+            int ordinal = -1;
+            if (Long.compareUnsigned(offset, keyCount) < 0 && parent < coveredParentCount) {
+                ordinal = dense[parent * keyCount + (int) offset] - 1;
+            } else {
+                uncoveredCount++;
+            }
+            ordinals[i] = ordinal;
+            signs |= ordinal;
+        }
+        if (signs < 0) {
+            assignRemainingOrdinals(blockParents, blockKeys, count, ordinals);
+            uncoveredLookupCount += uncoveredCount;
+            maybeBuildDenseArray();
+        }
+    }
+
+    private void assignRemainingOrdinals(int @Nullable [] blockParents, long[] blockKeys, int count, int[] ordinals) {
+        for (int i = 0; i < count; i++) {
+            if (ordinals[i] < 0) {
+                int parent = blockParents == null ? 0 : blockParents[i];
+                int slot = findSlot(parent, blockKeys[i]);
+                ordinals[i] = hashSlots[slot] == 0 ? addBucket(slot, parent, blockKeys[i]) : hashSlots[slot] - 1;
+            }
+        }
+    }
+
+    private int findSlot(int parent, long key) {
+        int mask = hashSlots.length - 1;
+        int slot = BitMixer.mixPhi(key + parent * 0xC2B2AE3D27D4EB4FL + (key >>> 32)) & mask;
+        while (hashSlots[slot] != 0 && (keys[hashSlots[slot] - 1] != key || parents[hashSlots[slot] - 1] != parent)) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
+    }
+
+    private int addBucket(int slot, int parent, long key) {
+        int ordinal = bucketCount++;
+        parents[ordinal] = parent;
+        keys[ordinal] = key;
+        hashSlots[slot] = ordinal + 1;
+        minKey = Math.min(minKey, key);
+        maxKey = Math.max(maxKey, key);
+        parentCount = Math.max(parentCount, parent + 1);
+        setDenseOrdinal(ordinal);
+        if (bucketCount == keys.length) {
+            int capacity = bucketCount * (bucketCount < 1 << 16 ? 4 : 2);
+            parents = Arrays.copyOf(parents, capacity);
+            keys = Arrays.copyOf(keys, capacity);
+            hashSlots = new int[2 * capacity];
+            for (int i = 0; i < bucketCount; i++) {
+                hashSlots[findSlot(parents[i], keys[i])] = i + 1;
+            }
+        }
+        return ordinal;
+    }
+
+    private void setDenseOrdinal(int ordinal) {
+        long offset = keys[ordinal] - denseMinKey;
+        if (Long.compareUnsigned(offset, denseKeyCount) < 0 && parents[ordinal] < denseParentCount) {
+            denseOrdinals[parents[ordinal] * denseKeyCount + (int) offset] = ordinal + 1;
+        }
+    }
+
+    private void maybeBuildDenseArray() {
+        long keyCount = maxKey - minKey + 1;
+        long maxLength = Math.min(
+                uncoveredLookupCount * DENSE_ELEMENTS_PER_LOOKUP,
+                Math.min(DENSE_BASE_LENGTH + (long) bucketCount * DENSE_ELEMENTS_PER_BUCKET, 1 << 28));
+        if (keyCount > 0 && keyCount <= maxLength / parentCount) {
+            denseMinKey = minKey;
+            denseKeyCount = (int) keyCount;
+            denseParentCount = parentCount;
+            denseOrdinals = new int[denseKeyCount * parentCount];
+            uncoveredLookupCount = 0;
+            for (int ordinal = 0; ordinal < bucketCount; ordinal++) {
+                setDenseOrdinal(ordinal);
+            }
+        }
+    }
+}

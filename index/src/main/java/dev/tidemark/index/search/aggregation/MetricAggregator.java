@@ -1,0 +1,80 @@
+package dev.tidemark.index.search.aggregation;
+
+import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The statistics of a field's values in each parent bucket. */
+final class MetricAggregator implements Aggregator {
+    private final NumericValues input;
+    private final RowBlock values = new RowBlock(this::addValues);
+    private long[] counts = new long[0];
+    private double[] statistics = new double[0];
+    private @Nullable ValueReader reader;
+    private int @Nullable [] blockParents;
+
+    MetricAggregator(NumericValues input) {
+        this.input = input;
+    }
+
+    @Override
+    public void collectBlock(CachedSegment segment, int[] docIds, int @Nullable [] parents, int count)
+            throws IOException {
+        if (reader == null) {
+            reader = input.openReader(segment);
+        }
+        blockParents = parents;
+        growArrays(parents, count);
+        if (reader.isSingleValued()) {
+            reader.readBlock(docIds, count, values);
+        } else {
+            for (int row = 0; row < count; row++) {
+                int valueCount = reader.readDocument(docIds[row]);
+                for (int i = 0; i < valueCount; i++) {
+                    values.addValue(row, reader.values[i]);
+                }
+            }
+        }
+        values.flushValues();
+    }
+
+    private void growArrays(int @Nullable [] parents, int count) {
+        int maxParent = 0;
+        for (int i = 0; parents != null && i < count; i++) {
+            maxParent = Math.max(maxParent, parents[i]);
+        }
+        if (maxParent >= counts.length) {
+            counts = Arrays.copyOf(counts, maxParent + maxParent / 2 + 1);
+            statistics = Statistics.growArray(statistics, counts.length);
+        }
+    }
+
+    private void addValues() {
+        NumericType type = input.type();
+        int[] parents = blockParents;
+        for (int i = 0; i < values.count; i++) {
+            int parent = parents == null ? 0 : parents[values.rows[i]];
+            counts[parent]++;
+            Statistics.addValue(statistics, parent, type.decodeDouble(values.values[i]));
+        }
+    }
+
+    @Override
+    public void finishSegment() {
+        reader = null;
+    }
+
+    @Override
+    public PartialAggregate exportPartial(int[] parents, boolean complete, boolean exhaustive) {
+        growArrays(parents, parents.length);
+        long[] rowCounts = new long[parents.length];
+        double[] rowStatistics = Statistics.growArray(new double[0], parents.length);
+        for (int row = 0; row < parents.length; row++) {
+            rowCounts[row] = counts[parents[row]];
+            Statistics.addSet(rowStatistics, row, statistics, parents[row]);
+        }
+        return PartialAggregate.ofMetric(rowCounts, rowStatistics);
+    }
+}

@@ -1,0 +1,109 @@
+package dev.tidemark.index.search.aggregation;
+
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Finds the ranges that contain a document's values, by comparing encoded values. Immutable. */
+final class RangeKeys implements BucketAggregation.KeySource {
+    private final NumericValues input;
+
+    // For each range that can contain a value, in the order of the starts: its key, and its inclusive bounds.
+    private final int[] rangeKeys;
+    private final long[] minima;
+    private final long[] maxima;
+
+    /** The highest of {@link #maxima} up to each index. */
+    private final long[] cumulativeMaxima;
+
+    private final boolean disjoint;
+
+    /** {@code ranges} are sorted by their starts. */
+    RangeKeys(NumericValues input, List<RangeAggregation.Range> ranges) {
+        this.input = input;
+        rangeKeys = IntStream.range(0, ranges.size())
+                .filter(key -> canContainValue(input, ranges.get(key)))
+                .toArray();
+        minima = new long[rangeKeys.length];
+        maxima = new long[rangeKeys.length];
+        cumulativeMaxima = new long[rangeKeys.length];
+        boolean overlaps = false;
+        for (int i = 0; i < rangeKeys.length; i++) {
+            RangeAggregation.Range range = ranges.get(rangeKeys[i]);
+            long end = input.encodeBound(range.to());
+            minima[i] = input.encodeBound(range.from());
+            maxima[i] = end == Long.MAX_VALUE && range.to() > 0x1p63 ? end : end - 1;
+            cumulativeMaxima[i] = i == 0 ? maxima[i] : Math.max(maxima[i], cumulativeMaxima[i - 1]);
+            overlaps |= i > 0 && minima[i] <= cumulativeMaxima[i - 1];
+        }
+        disjoint = !overlaps;
+    }
+
+    private static boolean canContainValue(NumericValues input, RangeAggregation.Range range) {
+        boolean containsHighestLong = !input.type().isFloatingPoint() && range.from() <= 0x1p63 && range.to() > 0x1p63;
+        return containsHighestLong || input.encodeBound(range.from()) < input.encodeBound(range.to());
+    }
+
+    @Override
+    public BucketAggregation.KeyReader openSegment(CachedSegment segment) throws IOException {
+        if (rangeKeys.length == 0) {
+            return (_, _, _) -> {};
+        }
+        ValueReader reader = input.openReader(segment);
+        if (reader.isSingleValued() && disjoint) {
+            return (docIds, count, keys) -> {
+                reader.readBlock(docIds, count, keys);
+                convertValues(keys);
+            };
+        }
+        return (docIds, count, keys) -> {
+            for (int row = 0; row < count; row++) {
+                int valueCount = reader.readDocument(docIds[row]);
+                addKeys(row, reader.values, valueCount, keys);
+            }
+        };
+    }
+
+    /** Replaces the values of {@code block} with the keys of their disjoint ranges, without a branch on a value. */
+    private void convertValues(RowBlock block) {
+        int keyCount = 0;
+        for (int i = 0; i < block.count; i++) {
+            long value = block.values[i];
+            int index = findFirstCandidate(value);
+            block.rows[keyCount] = block.rows[i];
+            block.values[keyCount] = rangeKeys[index];
+            keyCount += 1 - (computeLessThanBit(value, minima[index]) | computeLessThanBit(maxima[index], value));
+        }
+        block.count = keyCount;
+    }
+
+    /** Values and range starts both ascend, so one pass finds the lowest value at or above each start. */
+    private void addKeys(int row, long[] values, int valueCount, RowBlock keys) throws IOException {
+        int valueIndex = 0;
+        for (int i = findFirstCandidate(values[0]); i < minima.length && valueIndex < valueCount; i++) {
+            while (valueIndex < valueCount && values[valueIndex] < minima[i]) {
+                valueIndex++;
+            }
+            if (valueIndex < valueCount && values[valueIndex] <= maxima[i]) {
+                keys.addValue(row, rangeKeys[i]);
+            }
+        }
+    }
+
+    /** Returns the index of the first range that does not end below {@code value}, or else of the last range. */
+    private int findFirstCandidate(long value) {
+        int index = 0;
+        for (int length = cumulativeMaxima.length; length > 1; length -= length >>> 1) {
+            int half = length >>> 1;
+            index += half & -computeLessThanBit(cumulativeMaxima[index + half - 1], value);
+        }
+        return index;
+    }
+
+    /** Returns 1 if {@code left < right}, else 0: the sign of their difference, corrected for overflow. */
+    private static int computeLessThanBit(long left, long right) {
+        long difference = left - right;
+        return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >>> 63);
+    }
+}

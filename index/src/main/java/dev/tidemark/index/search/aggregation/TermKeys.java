@@ -1,0 +1,168 @@
+package dev.tidemark.index.search.aggregation;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the ordinals of a keyword field to bucket keys, for one search. A key is the term's number in the node's
+ * {@link TermNumbering}; a term without one gets a negative key that only this search knows. Not thread-safe.
+ */
+final class TermKeys {
+    /** A lookup decompresses a block of 64 terms, which costs about as much as decoding this many in order. */
+    private static final int TERMS_PER_LOOKUP = 16;
+
+    private static final long MAX_CACHED_BYTES = Runtime.getRuntime().maxMemory() / 64;
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    private static final long MISSING_ORDINAL = -1;
+
+    /** By ordinal, one more than the term's number, or 0. Racing threads fill an array on demand, with equal values. */
+    private static final Cache<CacheKey, int[]> NUMBERS = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_BYTES)
+            .weigher((CacheKey _, int[] numbers) -> numbers.length * Integer.BYTES + ENTRY_OVERHEAD_BYTES)
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .executor(Runnable::run)
+            .build();
+
+    private record CacheKey(IndexReader.CacheKey segment, long numberingId) {}
+
+    final TermNumbering numbering;
+    private final String fieldName;
+    private final LongConsumer onBytesAdded;
+    private final TermPool privateTerms = new TermPool();
+    private final @Nullable Long missingKey;
+
+    /** {@code onBytesAdded} receives the length of each term that this search must hold itself, and may throw. */
+    TermKeys(TermNumbering numbering, String fieldName, @Nullable String missingTerm, LongConsumer onBytesAdded) {
+        this.numbering = numbering;
+        this.fieldName = fieldName;
+        this.onBytesAdded = onBytesAdded;
+        missingKey = missingTerm == null ? null : Long.valueOf(assignKey(new BytesRef(missingTerm)));
+    }
+
+    private int assignKey(BytesRef term) {
+        int number = numbering.assignNumber(term);
+        if (number != TermPool.NO_NUMBER) {
+            return number;
+        }
+        if (privateTerms.findNumber(term) == TermPool.NO_NUMBER) {
+            onBytesAdded.accept(term.length);
+        }
+        return ~privateTerms.assignNumber(term);
+    }
+
+    /** Returns the function from the keys so far to their terms. */
+    LongFunction<BytesRef> createTermLookup() {
+        TermList shared = numbering.getTerms();
+        TermList own = privateTerms.getTerms();
+        return key -> key >= 0 ? shared.getTerm((int) key) : own.getTerm((int) ~key);
+    }
+
+    BucketAggregation.KeyReader openSegment(CachedSegment segment) throws IOException {
+        ValueReader reader = new ValueReader(segment, fieldName, true, missingKey == null ? null : MISSING_ORDINAL);
+        Dictionary dictionary = new Dictionary(segment.getReader());
+        if (reader.isSingleValued()) {
+            return (docIds, count, keys) -> {
+                reader.readBlock(docIds, count, keys);
+                dictionary.convertOrdinals(keys.values, keys.count);
+            };
+        }
+        return (docIds, count, keys) -> {
+            for (int row = 0; row < count; row++) {
+                int valueCount = reader.readDocument(docIds[row]);
+                dictionary.convertOrdinals(reader.values, valueCount);
+                for (int i = 0; i < valueCount; i++) {
+                    keys.addValue(row, reader.values[i]);
+                }
+            }
+        };
+    }
+
+    /** The terms of one segment. */
+    private final class Dictionary {
+        private final LeafReader segment;
+
+        /** The segment's entry of {@link #NUMBERS}; empty if it is too large for that cache. */
+        private final int[] numbers;
+
+        private final IntIntHashMap uncachedKeys = new IntIntHashMap(0);
+        private @Nullable SortedSetDocValues docValues;
+        private int lookupCount;
+
+        Dictionary(LeafReader segment) throws IOException {
+            this.segment = segment;
+            IndexReader.CacheHelper helper = segment.getCoreCacheHelper();
+            CacheKey key = helper == null ? null : new CacheKey(helper.getKey(), numbering.id);
+            int[] cached = key == null ? new int[0] : NUMBERS.getIfPresent(key);
+            if (cached == null) {
+                long termCount = getDocValues().getValueCount();
+                cached = new int[termCount * Integer.BYTES > MAX_CACHED_BYTES / 4 ? 0 : (int) termCount];
+                NUMBERS.put(Objects.requireNonNull(key), cached);
+            }
+            numbers = cached;
+        }
+
+        /** Replaces the first {@code count} {@code ordinals} with their keys. */
+        void convertOrdinals(long[] ordinals, int count) throws IOException {
+            for (int i = convertCachedOrdinals(ordinals, 0, count);
+                    i < count;
+                    i = convertCachedOrdinals(ordinals, i + 1, count)) {
+                ordinals[i] = ordinals[i] == MISSING_ORDINAL
+                        ? Objects.requireNonNull(missingKey)
+                        : lookUpKey((int) ordinals[i]);
+            }
+        }
+
+        /** Returns the index of the first ordinal without a cached number, or {@code end}. */
+        private int convertCachedOrdinals(long[] ordinals, int start, int end) {
+            for (int i = start; i < end; i++) {
+                int ordinal = (int) ordinals[i];
+                int number = ordinal >= 0 && ordinal < numbers.length ? numbers[ordinal] - 1 : -1;
+                if (number < 0) {
+                    return i;
+                }
+                ordinals[i] = number;
+            }
+            return end;
+        }
+
+        private long lookUpKey(int ordinal) throws IOException {
+            if (uncachedKeys.containsKey(ordinal)) {
+                return uncachedKeys.get(ordinal);
+            }
+            int key = assignKey(getDocValues().lookupOrd(ordinal));
+            if (key < 0 || numbers.length == 0) {
+                uncachedKeys.put(ordinal, key);
+                return key;
+            }
+            numbers[ordinal] = key + 1;
+            if (++lookupCount == numbers.length / TERMS_PER_LOOKUP) {
+                TermsEnum terms = DocValues.getSortedSet(segment, fieldName).termsEnum();
+                for (int i = 0; i < numbers.length; i++) {
+                    numbers[i] = numbering.assignNumber(terms.next()) + 1;
+                }
+            }
+            return key;
+        }
+
+        private SortedSetDocValues getDocValues() throws IOException {
+            if (docValues == null) {
+                docValues = DocValues.getSortedSet(segment, fieldName);
+            }
+            return docValues;
+        }
+    }
+}
