@@ -4,19 +4,29 @@
  * Relay 3 replaces relay 0, which keeps running. Home changes the voting set from version 0, {0, 1, 2}, to version 1,
  * {3, 1, 2}. Each relay learns that at any time or never, and a gateway may ask any two relays, as it does with an
  * outdated topology. Every reply carries its relay's version, and a gateway discards a pair in which one reply shows
- * that the other's relay has been replaced. Relay 3 answers only after it has merged relays 1 and 2, which stores
- * version 1 on both. Relay 1 may also restart once with any older register and voting set, before or after that.
+ * that the other's relay has been replaced. Relay 3 answers only at or above a floor, which it gets in one of two ways:
  *
- * Checked: a read returns no less than any read that finished before it began.
+ *   - It merges relays 1 and 2, which stores version 1 on both.
+ *   - It merges one of them, and then stores version 1 on relay 0, which stops voting and hands its register over. That
+ *     is a floor if relay 0 had one, and no earlier process of relay 3 can have voted. Home's position is one otherwise.
  *
- * Parameters: TICKS ticks; RESTARTS, 0 or 1. A replacement counts as a disk loss, and the rule assumes one at a time, as
- * in read_point.pml. OVERLAPPING_LOSSES lets the restart overlap the replacement. Incarnation numbers are left to
- * read_point.pml, so no round of a read spans the restart here.
+ * Relay FAULTY may also restart once with any older register and voting set, before or after that.
+ *
+ * Checked: a read returns no less than any read that finished before it began. With DEAD, also that relay 3 gets a
+ * floor while that relay is down and home is unreachable.
+ *
+ * Parameters: TICKS ticks; RESTARTS, 0 or 1; FAULTY, 0, 1 or 3; DEAD, 0 or 2. A restart of relay 1 is a disk loss, as
+ * is a merge without relay 0, and the rule assumes one at a time, as in read_point.pml. OVERLAPPING_LOSSES lets them
+ * overlap. Incarnation numbers are left to read_point.pml, so no round of a read spans the restart here.
  *
  * Each flag removes one rule:
  *   NO_FENCE            gateways ignore the versions in the replies
  *   NO_MERGE_FENCE      the merge does not store the new version on the peers
  *   JOIN_BY_HOME        the new relay may take home's position as its floor before its merge
+ *   NO_HANDOVER         the new relay always needs both peers
+ *   HANDOVER_FIRST      the handover may precede the merge of a peer
+ *   HANDOVER_NO_FLOOR   a restarted old relay hands over a register that has no floor
+ *   HANDOVER_TWICE      a restarted new relay takes the handover as its floor again
  *   STALE_MERGE         a restarted relay completes its merge with the old set, although a peer knows the new one
  *   FLOOR_WITHOUT_LOG   a restarted relay answers at home's floor before its log has the catalog at that position
  */
@@ -25,6 +35,13 @@
 #endif
 #ifndef RESTARTS
 #define RESTARTS 1
+#endif
+
+#ifndef FAULTY
+#define FAULTY 1
+#endif
+#ifndef DEAD
+#define DEAD 255
 #endif
 
 #define OLD 0
@@ -42,6 +59,7 @@ Relay relay[4];
 byte home_tick;      /* committed at home; the bound on candidates */
 bit home_version;
 byte returned_tick;  /* history: the highest result of a finished read */
+bool new_restarted;  /* an earlier process of the new relay may have voted */
 bool in_round[2];    /* by gateway: between its two replies */
 
 inline choose(variable, maximum) {
@@ -128,19 +146,58 @@ inline merge_into_new(peer) {
   relay[NEW].tick = MAX(relay[NEW].tick, relay[peer].tick)
 }
 
-proctype Join() {
-  byte first_peer;
-#ifdef JOIN_BY_HOME
-  d_step { relay[NEW].version -> relay[NEW].floor = home_tick }
+#ifdef HANDOVER_FIRST
+#define MAY_HAND_OVER true
+#elif defined(NO_HANDOVER)
+#define MAY_HAND_OVER false
+#else
+#define MAY_HAND_OVER (merged_first || merged_second)
 #endif
-  atomic { relay[NEW].version -> choose(first_peer, 1); merge_into_new(1 + first_peer) }
-  d_step { merge_into_new(2 - first_peer); relay[NEW].floor = MIN(relay[NEW].floor, relay[NEW].tick); first_peer = 0 }
+#ifdef JOIN_BY_HOME
+#define MAY_ASK_HOME true
+#else
+#define MAY_ASK_HOME (handed_over && DEAD == 255)
+#endif
+
+proctype Join() {
+  bool merged_first, merged_second, handed_over, merged_both;
+  relay[NEW].version;
+  do
+  :: d_step { !merged_first -> merge_into_new(1); merged_first = true }
+  :: d_step { !merged_second && DEAD != 2 -> merge_into_new(2); merged_second = true }
+  :: d_step {
+       merged_first && merged_second && !merged_both ->
+       relay[NEW].floor = MIN(relay[NEW].floor, relay[NEW].tick); merged_both = true
+     }
+  :: d_step {
+       !handed_over && DEAD != OLD && MAY_HAND_OVER ->
+       relay[OLD].version = 1; relay[NEW].tick = MAX(relay[NEW].tick, relay[OLD].tick); handed_over = true;
+#ifdef HANDOVER_NO_FLOOR
+       relay[NEW].floor = (new_restarted -> relay[NEW].floor : MIN(relay[NEW].floor, relay[NEW].tick))
+#else
+       relay[NEW].floor =
+         (new_restarted -> relay[NEW].floor : MIN(relay[NEW].floor, MAX(relay[NEW].tick, relay[OLD].floor)))
+#endif
+     }
+  :: d_step { relay[NEW].floor == UNKNOWN && MAY_ASK_HOME -> relay[NEW].floor = home_tick }
+#if FAULTY == NEW
+  :: d_step {
+       RESTARTS > 0 && !new_restarted && !in_round[0] && !in_round[1] ->
+       relay[NEW].tick = 0; relay[NEW].floor = UNKNOWN;
+       merged_first = false; merged_second = false; merged_both = false; handed_over = false;
+#ifndef HANDOVER_TWICE
+       new_restarted = true
+#endif
+     }
+#endif
+  :: else -> assert(relay[NEW].floor != UNKNOWN); break
+  od
 }
 
 /* The merge is for the set of merge_version. It starts again when the relay learns a newer one. */
 inline merge_into_restarted(peer, merged) {
-  relay[1].tick = MAX(relay[1].tick, relay[peer].tick);
-  relay[1].version = MAX(relay[1].version, relay[peer].version);
+  relay[FAULTY].tick = MAX(relay[FAULTY].tick, relay[peer].tick);
+  relay[FAULTY].version = MAX(relay[FAULTY].version, relay[peer].version);
   relay[peer].version = MAX(relay[peer].version, merge_version);
   merged = true
 }
@@ -148,13 +205,14 @@ inline merge_into_restarted(peer, merged) {
 #ifdef STALE_MERGE
 #define MERGE_IS_CURRENT true
 #else
-#define MERGE_IS_CURRENT (merge_version == relay[1].version)
+#define MERGE_IS_CURRENT (merge_version == relay[FAULTY].version && VOTES(FAULTY, merge_version))
 #endif
-#ifdef OVERLAPPING_LOSSES
+#if defined(OVERLAPPING_LOSSES) || FAULTY == OLD
 #define MAY_RESTART true
 #else
-#define MAY_RESTART (!home_version || AT_FLOOR(NEW))
+#define MAY_RESTART (FAULTY != NEW && (!home_version || AT_FLOOR(NEW)))
 #endif
+#define FIRST_PEER (FAULTY == OLD -> 1 : (merge_version -> NEW : OLD))
 
 proctype Restart() {
   byte older;
@@ -162,22 +220,29 @@ proctype Restart() {
   bool merged_first, merged_second;
   atomic {
     RESTARTS > 0 && MAY_RESTART && !in_round[0] && !in_round[1] ->
-    choose(older, relay[1].tick); relay[1].tick = older;
-    choose(older, relay[1].version); relay[1].version = older; merge_version = older;
-    relay[1].floor = UNKNOWN; older = 0
+    choose(older, relay[FAULTY].tick); relay[FAULTY].tick = older;
+    choose(older, relay[FAULTY].version); relay[FAULTY].version = older; merge_version = older;
+    relay[FAULTY].floor = UNKNOWN; older = 0
   }
   do
-  :: d_step { !merged_first -> older = (merge_version -> NEW : OLD); merge_into_restarted(older, merged_first); older = 0 }
+  :: d_step { !merged_first -> older = FIRST_PEER; merge_into_restarted(older, merged_first); older = 0 }
   :: d_step { !merged_second -> merge_into_restarted(2, merged_second) }
-  :: d_step { !MERGE_IS_CURRENT -> merge_version = relay[1].version; merged_first = false; merged_second = false }
+#ifndef STALE_MERGE
   :: d_step {
-       merged_first && merged_second && MERGE_IS_CURRENT -> relay[1].floor = MIN(relay[1].floor, relay[1].tick)
+       merge_version != relay[FAULTY].version ->
+       merge_version = relay[FAULTY].version; merged_first = false; merged_second = false
+     }
+#endif
+  :: d_step {
+       merged_first && merged_second && MERGE_IS_CURRENT ->
+       relay[FAULTY].floor = MIN(relay[FAULTY].floor, relay[FAULTY].tick)
      } break
   :: d_step {
-       relay[1].floor == UNKNOWN -> relay[1].floor = home_tick;
+       relay[FAULTY].floor == UNKNOWN ->
 #ifndef FLOOR_WITHOUT_LOG
-       relay[1].version = home_version
+       relay[FAULTY].version = home_version;
 #endif
+       relay[FAULTY].floor = home_tick
      }
   od
 }

@@ -1,6 +1,8 @@
 package dev.tidemark.transport;
 
+import dev.tidemark.transport.tls.CertificateExpiry;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -41,4 +43,9 @@ public interface Endpoint {
      * start at any moment. Each call does at most a small step, so call it periodically. It only affects speed.
      */
     default void primeLiveLane(String node, long bytesPerSecond) {}
+
+    /** Returns the TLS certificates, of this node and of those that it has connected with, that expire soon or have expired. */
+    default List<CertificateExpiry> listExpiringCertificates() {
+        return List.of();
+    }
 }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,11 @@ public final class TopologyGossip {
         peerIndex = context.node().name().hashCode();
     }
 
-    /** Returns the membership of {@code node} at start-up: the stored topology, or else the configured one. */
+    /**
+     * Returns the membership of {@code node} at start-up: the stored topology, or else the configured one.
+     *
+     * @throws IllegalArgumentException if the two give {@code node} different addresses
+     */
     public static Membership loadMembership(Disk disk, Topology configuredTopology, String node) {
         Membership membership = new Membership(configuredTopology, node);
         try {
@@ -63,7 +68,25 @@ public final class TopologyGossip {
         } catch (StateFile.CorruptFileException e) {
             LOG.error("{}; starting from the nodes in the configuration file", e.getMessage());
         }
+        findAddressChange(configuredTopology.getNode(node), membership.getTopology())
+                .ifPresent(problem -> {
+                    throw new IllegalArgumentException(problem);
+                });
         return membership;
+    }
+
+    private static Optional<String> findAddressChange(NodeSpec configured, Topology topology) {
+        String knownAddress = formatAddress(topology.getNode(configured.name()));
+        return knownAddress.equals(formatAddress(configured))
+                ? Optional.empty()
+                : Optional.of(
+                        "node [" + configured.name() + "] has the address [" + formatAddress(configured)
+                                + "] in its configuration file, but the other nodes connect to [" + knownAddress
+                                + "]. An address cannot change: restore it, or replace the node by one with another name ('tidemark cluster replace')");
+    }
+
+    private static String formatAddress(NodeSpec node) {
+        return node.host() + ":" + node.port() + (node.raftPort() == 0 ? "" : ", raft_port " + node.raftPort());
     }
 
     /** {@code context} must have the endpoint of {@link #getGossipRole}. */
@@ -104,6 +127,8 @@ public final class TopologyGossip {
         if (snapshot.equals(storedSnapshot)) {
             return;
         }
+        // A node that started on an empty disk learns only now that its address has changed.
+        findAddressChange(context.node(), snapshot.topology()).ifPresent(problem -> LOG.error("{}", problem));
         try {
             file.writeValue(snapshot);
             storedSnapshot = snapshot;

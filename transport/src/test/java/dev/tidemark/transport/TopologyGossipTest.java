@@ -1,6 +1,7 @@
 package dev.tidemark.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
@@ -46,6 +47,17 @@ class TopologyGossipTest {
         simulation.runFor(Duration.ofSeconds(3));
 
         assertThat(restored.getTopology()).isEqualTo(CONFIGURED);
+    }
+
+    @Test
+    void refusesToStartAtAnotherAddressThanTheStoredOne() {
+        startNode("a", CONFIGURED, disk).observeCatalog(createCatalog(9, 1, CONFIGURED));
+        simulation.runFor(Duration.ofSeconds(3));
+        Topology moved = new Topology(
+                "us", List.of(new NodeSpec("a", "us", List.of(Role.GATEWAY), "127.0.0.2", 0, 0, 0, Map.of())));
+
+        assertThatThrownBy(() -> TopologyGossip.loadMembership(disk, moved, "a"))
+                .hasMessageContainingAll("node [a]", "[127.0.0.2:0]", "[localhost:0]", "tidemark cluster replace");
     }
 
     @Test

@@ -19,9 +19,15 @@ import java.util.function.LongFunction;
 /**
  * Chooses the next read point from the replicas' reports, once. The choice affects only availability and lag: a read
  * is exact at any tick, because a replica answers only from a reader at that tick.
+ *
+ * <p>An index that cannot answer at a new point for some time does not hold it back for the others, and does not move
+ * it either. {@code models/placement.pml} checks this.
  */
 final class CandidateSelector {
-    /** What one shard says of one tick. */
+    /** The point waits for a shard that has fallen this far behind it, so that a slower shard can reach it again. */
+    private static final int MAX_AWAITED_TICK_COUNT = 10;
+
+    /** What one shard or index says of one tick. */
     private enum Vote {
         HOLDS,
         BLOCKS,
@@ -76,23 +82,47 @@ final class CandidateSelector {
                 .or(() -> catalogs.apply(point.catalogSeqNo()));
         boolean held = catalog.indexes().isEmpty();
         for (IndexMetadata index : catalog.indexes()) {
-            Generation generation = index.getActiveGeneration(region);
-            Optional<IndexMetadata> servedIndex = pointCatalog.flatMap(served -> served.findIndex(index.id()));
-            int servedGeneration = servedIndex
+            int servedGeneration = pointCatalog
+                    .flatMap(served -> served.findIndex(index.id()))
                     .map(served -> served.getActiveGeneration(region).number())
                     .orElse(1);
-            for (ShardId shard : index.listShards(generation)) {
-                Vote vote = collectVote(shard, generation.listReplicaNodes(region, shard.shardNumber()), tick);
-                boolean required = generation.number() != servedGeneration
-                        || (index.id() > point.seqNo() && isStarting(shard, generation));
-                // I8: the point never passes a cutover to a generation that lacks a shard.
-                if (vote == Vote.BLOCKS || (required && vote == Vote.ABSTAINS)) {
-                    return false;
-                }
-                held |= vote == Vote.HOLDS;
+            Vote vote = collectIndexVote(index, servedGeneration, tick);
+            if (vote == Vote.BLOCKS) {
+                return false;
             }
+            held |= vote == Vote.HOLDS;
         }
         return held;
+    }
+
+    private Vote collectIndexVote(IndexMetadata index, int servedGeneration, Tick tick) {
+        Generation generation = index.getActiveGeneration(region);
+        boolean switching = generation.number() != servedGeneration;
+        boolean readAtPoint = !switching && index.id() <= point.seqNo();
+        boolean blocked = false;
+        boolean held = false;
+        for (ShardId shard : index.listShards(generation)) {
+            Vote vote = collectVote(shard, generation.listReplicaNodes(region, shard.shardNumber()), tick);
+            // I8: the point waits for each shard of a new generation that a live node is completing.
+            if (vote == Vote.ABSTAINS && !readAtPoint && isStarting(shard, generation)) {
+                vote = Vote.BLOCKS;
+            }
+            if ((vote == Vote.ABSTAINS && switching)
+                    || (vote == Vote.BLOCKS && readAtPoint && isFarBehindPoint(shard))) {
+                return Vote.ABSTAINS;
+            }
+            blocked |= vote == Vote.BLOCKS;
+            held |= vote == Vote.HOLDS;
+        }
+        return blocked ? Vote.BLOCKS : (held ? Vote.HOLDS : Vote.ABSTAINS);
+    }
+
+    /** Returns whether every replica of {@code shard} is still opening, or replaying what the point has long passed. */
+    private boolean isFarBehindPoint(ShardId shard) {
+        return liveReplicas.getOrDefault(shard, Map.of()).values().stream()
+                .map(ReplicaStatus::heldTicks)
+                .allMatch(
+                        ticks -> ticks.isEmpty() || ticks.getLast().number() < point.number() - MAX_AWAITED_TICK_COUNT);
     }
 
     private boolean isStarting(ShardId shard, Generation generation) {

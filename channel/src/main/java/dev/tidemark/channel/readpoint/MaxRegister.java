@@ -1,6 +1,8 @@
 package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.channel.readpoint.RegisterProtocol.Exchange;
+import dev.tidemark.channel.readpoint.RegisterProtocol.Handover;
+import dev.tidemark.channel.readpoint.RegisterProtocol.HandoverRequest;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterMerge;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
 import dev.tidemark.core.ApiException;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,13 +32,14 @@ import org.slf4j.LoggerFactory;
  * the register answers only at or above a floor that covers all points published before. The floor comes from merging
  * both other registers, or from home's commit position.
  *
- * <p>A relay that replaces another needs the merge, which also stores the new voting set on both peers. Every majority of
- * the old set includes one of them, so from then on a gateway discards the replies of the old relay, whatever that relay
- * and the gateway believe. {@code models/relay_replacement.pml} checks this. Confined to the loop.
+ * <p>A relay that replaces another stores the new voting set on two relays of the old set, so that no old majority can
+ * publish a point any more. These are both peers, whose replies then disqualify the leaving relay's; or one peer and
+ * then the leaving relay, which hands its register over. Any one relay may therefore fail during a replacement. {@code
+ * models/relay_replacement.pml} checks this. Confined to the loop.
  */
 final class MaxRegister {
     private static final Logger LOG = LoggerFactory.getLogger(MaxRegister.class);
-    private static final long UNKNOWN_FLOOR = Long.MAX_VALUE;
+    static final long UNKNOWN_SEQ_NO = Long.MAX_VALUE;
     private static final int MAX_WAITING_REQUESTS = 4_096;
     private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MERGE_RETRY_DELAY = Duration.ofMillis(100);
@@ -50,13 +54,24 @@ final class MaxRegister {
     private final FreshnessTracker freshness;
     private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
     private Tick syncedTick = Tick.ZERO;
-    private long floorSeqNo = UNKNOWN_FLOOR;
+    private long floorSeqNo = UNKNOWN_SEQ_NO;
     private long minimumIncarnation;
     private boolean forced;
     private boolean merged;
 
     /** The register after the merge, or -1 before. A joining relay takes no floor below it. */
     private long mergedSeqNo = -1;
+
+    /** No earlier process of this relay has seen a catalog after this position of home. */
+    private long firstHomeSeqNo = UNKNOWN_SEQ_NO;
+
+    /** When the leaving relay confirmed that it votes no more, or null before. */
+    private @Nullable Long handoverNanos;
+
+    /** The version of the set that ended this relay's last period as a voter, and its floor at that time. */
+    private long leaveVersion = -1;
+
+    private long leaveFloorSeqNo = UNKNOWN_SEQ_NO;
 
     MaxRegister(RoleContext context, Disk disk, Executor diskExecutor, FreshnessTracker freshness) {
         this.context = context;
@@ -76,6 +91,13 @@ final class MaxRegister {
             return respondWhen(() -> store.getDurableState().getIncarnation(sender.node()) >= request.incarnation()
                     && store.getDurableState().votingSet().version()
                             >= request.votingSet().version());
+        });
+        context.endpoint().onRequest(HandoverRequest.class, context.loop(), (_, request) -> {
+            long version = request.votingSet().version();
+            observeVotingSet(request.votingSet());
+            return respondWhen(() -> store.getDurableState().votingSet().version() >= version)
+                    .thenApply(
+                            value -> new Handover(value, leaveVersion == version ? leaveFloorSeqNo : UNKNOWN_SEQ_NO));
         });
         VotingSet storedSet = getVotingSet();
         context.loop().execute(() -> mergePeers(storedSet, 0));
@@ -126,8 +148,11 @@ final class MaxRegister {
         store.raiseVotingSet(votingSet);
         if (!votingSet.findVoter(localNode).equals(previous.findVoter(localNode))) {
             LOG.info("the voting relays are {}", votingSet.listRelays());
+            leaveVersion = votingSet.version();
+            leaveFloorSeqNo = floorSeqNo;
+            handoverNanos = null;
             // A floor covers only the points that were published before it was taken, or while this relay voted.
-            floorSeqNo = UNKNOWN_FLOOR;
+            floorSeqNo = UNKNOWN_SEQ_NO;
             mergedSeqNo = -1;
             merged = false;
         }
@@ -138,6 +163,10 @@ final class MaxRegister {
 
     RegisterStore getStore() {
         return store;
+    }
+
+    long getFirstHomeSeqNo() {
+        return firstHomeSeqNo;
     }
 
     Tick getSyncedTick() {
@@ -161,15 +190,17 @@ final class MaxRegister {
     }
 
     /** Takes a commit position of home. It does not bound the points of a replaced relay that is not fenced yet. */
-    void offerHomeFloor(long seqNo) {
-        if (isVoting() && (!isJoining() || mergedSeqNo >= 0)) {
+    void offerHomeFloor(long probeNanoTime, long seqNo) {
+        firstHomeSeqNo = Math.min(firstHomeSeqNo, seqNo);
+        boolean fenced = mergedSeqNo >= 0 || (handoverNanos != null && probeNanoTime - handoverNanos >= 0);
+        if (isVoting() && (!isJoining() || fenced)) {
             lowerFloor(Math.max(seqNo, mergedSeqNo));
         }
     }
 
     /** Takes a bound on all points published before this process started. The lowest bound serves soonest. */
     private void lowerFloor(long seqNo) {
-        if (floorSeqNo == UNKNOWN_FLOOR) {
+        if (floorSeqNo == UNKNOWN_SEQ_NO) {
             LOG.info("the read point resumes at or after seq_no {}", seqNo);
         }
         floorSeqNo = Math.min(floorSeqNo, seqNo);
@@ -272,9 +303,49 @@ final class MaxRegister {
                             } else if (values.size()
                                     == request.votingSet().voters().size()) {
                                 finishRound(request, values);
+                            } else if (request.incarnation() == 0 && isJoining()) {
+                                requestHandover(request.votingSet());
                             }
                         },
                         context.loop());
+    }
+
+    /**
+     * Must follow the merge of a peer: a leaving relay that restarts on an old disk then learns the new set from it. The
+     * register that is handed over lacks the votes of an earlier process of this relay, so only the first one may use it.
+     */
+    private void requestHandover(VotingSet votingSet) {
+        String leavingRelay = votingSet.leavingRelay();
+        if (leavingRelay == null
+                || merged
+                || votingSet.version() != getVotingSet().version()) {
+            return;
+        }
+        context.endpoint()
+                .call(
+                        new Address(leavingRelay, Role.RELAY),
+                        Lane.CONTROL,
+                        new HandoverRequest(votingSet),
+                        MERGE_TIMEOUT)
+                .whenCompleteAsync(
+                        (handover, failure) -> {
+                            if (failure != null) {
+                                context.loop().schedule(MERGE_RETRY_DELAY, () -> requestHandover(votingSet));
+                            } else if (votingSet.version() == getVotingSet().version()) {
+                                acceptHandover(handover);
+                            }
+                        },
+                        context.loop());
+    }
+
+    private void acceptHandover(Handover handover) {
+        store.raise(handover.value().tick(), handover.value().incarnations());
+        handoverNanos = context.loop().getNanoTime();
+        if (handover.floorSeqNo() != UNKNOWN_SEQ_NO
+                && firstHomeSeqNo < getVotingSet().version()) {
+            lowerFloor(Math.max(
+                    handover.floorSeqNo(), store.getPendingState().tick().seqNo()));
+        }
     }
 
     private void finishRound(RegisterMerge request, List<RegisterValue> values) {
@@ -293,11 +364,11 @@ final class MaxRegister {
     }
 
     /** The override asserts that this disk is current. One that is evidently not still needs the floor from home. */
-    private void maybeForceRecovery(String silentPeer, List<RegisterValue> values) {
+    private void maybeForceRecovery(String unresponsivePeer, List<RegisterValue> values) {
         if (!forced || values.size() < 2) {
             return;
         }
-        LOG.warn("recovery of the read point is forced without an answer from relay [{}]", silentPeer);
+        LOG.warn("recovery of the read point is forced without an answer from relay [{}]", unresponsivePeer);
         forced = false;
         mergedSeqNo = store.getPendingState().tick().seqNo();
         if (!isJoining() && !values.getFirst().empty()) {

@@ -43,6 +43,7 @@ public final class ReadPointService implements RelayObserver {
     private static final Logger LOG = LoggerFactory.getLogger(ReadPointService.class);
     private static final Duration EXCHANGE_INTERVAL = Duration.ofMillis(50);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration LEAF_PROBE_INTERVAL = Duration.ofMillis(500);
     private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
     private static final Duration HOME_TIMEOUT = Duration.ofSeconds(3);
 
@@ -106,6 +107,7 @@ public final class ReadPointService implements RelayObserver {
                         (_, _) -> CompletableFuture.completedFuture(new ReadinessProbe.Readiness(service.isReady())));
         service.register.start();
         service.registerHandlers();
+        service.loop.schedulePeriodically(LEAF_PROBE_INTERVAL, service::probeHomeAsLeaf);
         return service;
     }
 
@@ -138,11 +140,14 @@ public final class ReadPointService implements RelayObserver {
                 : Long.MAX_VALUE;
     }
 
-    /** A leaf relay is ready once its log has reached the newest voting set, and it could therefore join the next. */
+    /**
+     * A leaf relay is ready to take over from a voter once its log has reached the newest voting set, and the position
+     * that home had when the process started.
+     */
     private boolean isReady() {
         return register.isVoting()
                 ? register.hasReachedFloor()
-                : register.getSyncedTick().seqNo() > 0
+                : register.getSyncedTick().seqNo() >= register.getFirstHomeSeqNo()
                         && register.getVotingSet().version()
                                 >= context.getTopology().getVotingSet(region).version();
     }
@@ -239,7 +244,11 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void proposeCandidate() {
-        if (!register.isRecovered() || servedHistories.hasConflict()) {
+        if (!register.isRecovered()
+                || servedHistories.hasConflict()
+                || (replicas.isCollectingFirstReports()
+                        && !context.getTopology().listNodes(region, Role.INDEX).stream()
+                                .allMatch(replicas::isLive))) {
             return;
         }
         Tick point = getPublishedTick();
@@ -278,10 +287,13 @@ public final class ReadPointService implements RelayObserver {
         }
     }
 
-    private void probeHome() {
-        if (!register.isVoting()) {
-            return;
+    private void probeHomeAsLeaf() {
+        if (!register.isVoting() && register.getFirstHomeSeqNo() == MaxRegister.UNKNOWN_SEQ_NO) {
+            sendProbe();
         }
+    }
+
+    private void sendProbe() {
         long probeNanoTime = loop.getNanoTime();
         home.callLeader(Lane.CONTROL, new CommitProbe(), true, HOME_TIMEOUT)
                 .whenComplete((position, failure) -> loop.execute(() -> {
@@ -291,6 +303,13 @@ public final class ReadPointService implements RelayObserver {
                         homeReachable = false;
                     }
                 }));
+    }
+
+    private void probeHome() {
+        if (!register.isVoting()) {
+            return;
+        }
+        sendProbe();
         // The exchange of a candidate also renews the point and its lag.
         if (!exchangedSinceProbe) {
             runExchange(Tick.ZERO);
@@ -311,7 +330,7 @@ public final class ReadPointService implements RelayObserver {
         homeReachable = !mismatch;
         if (!mismatch) {
             freshness.addSample(probeNanoTime, position.seqNo());
-            register.offerHomeFloor(position.seqNo());
+            register.offerHomeFloor(probeNanoTime, position.seqNo());
         }
     }
 

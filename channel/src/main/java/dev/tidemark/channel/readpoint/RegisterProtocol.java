@@ -26,6 +26,17 @@ public final class RegisterProtocol {
         }
     }
 
+    /** Stores {@code votingSet} on its leaving relay, which then votes no more, and reads that relay's register. */
+    public record HandoverRequest(VotingSet votingSet) implements Request<Handover> {
+        @Override
+        public Class<Handover> getResponseType() {
+            return Handover.class;
+        }
+    }
+
+    /** The leaving relay's register, and its floor when it stopped voting, or {@link Long#MAX_VALUE} if it had none */
+    public record Handover(RegisterValue value, long floorSeqNo) {}
+
     /**
      * The durable contents of one relay's register.
      *

@@ -40,9 +40,16 @@ final class ReplicaTable {
     /** When each replica was last found behind. */
     private final Map<ReplicaId, Long> behindNanoTimes = new HashMap<>();
 
+    /** When the last report of a connected node arrived, and the first one after a liveness timeout without any. */
+    private long lastReportNanos;
+
+    private long firstReportNanos;
+
     ReplicaTable(EventLoop loop) {
         this.loop = loop;
         this.startNanoTime = loop.getNanoTime();
+        lastReportNanos = startNanoTime - getLivenessTimeoutNanos();
+        firstReportNanos = lastReportNanos;
     }
 
     void addReport(String node, ReplicaReport report) {
@@ -54,6 +61,10 @@ final class ReplicaTable {
         }
         long now = loop.getNanoTime();
         reports.put(node, new ReceivedReport(now, report));
+        if (report.connected()) {
+            firstReportNanos = now - lastReportNanos < getLivenessTimeoutNanos() ? firstReportNanos : now;
+            lastReportNanos = now;
+        }
         // The previous report was the replica's state until now.
         for (ReplicaStatus replica : (previous == null ? report : previous.report()).replicas()) {
             if (isBehind(replica)) {
@@ -88,7 +99,16 @@ final class ReplicaTable {
         ReceivedReport received = reports.get(node);
         return received != null
                 && received.report().connected()
-                && loop.getNanoTime() - received.nanoTime() < loop.scaleTimeout(LIVENESS_TIMEOUT.toNanos());
+                && loop.getNanoTime() - received.nanoTime() < getLivenessTimeoutNanos();
+    }
+
+    /** Returns whether this relay has only just started, resumed or been reconnected, so that a live node may seem dead. */
+    boolean isCollectingFirstReports() {
+        return loop.getNanoTime() - firstReportNanos < getLivenessTimeoutNanos();
+    }
+
+    private long getLivenessTimeoutNanos() {
+        return loop.scaleTimeout(LIVENESS_TIMEOUT.toNanos());
     }
 
     int getNodeCount() {

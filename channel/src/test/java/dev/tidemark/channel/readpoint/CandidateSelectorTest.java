@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
@@ -25,6 +26,8 @@ class CandidateSelectorTest {
     private final Simulation simulation = new Simulation(0);
     private final ReplicaTable table = new ReplicaTable(simulation.createLoop());
     private Tick registerTick = Tick.ZERO;
+    private Tick point = createTick(POINT);
+    private boolean hasOtherIndex;
 
     @Test
     void selectsTheNewestTickThatAllCurrentReplicasHold() {
@@ -105,13 +108,39 @@ class CandidateSelectorTest {
         assertThat(selectTickNumber(10)).contains(10L);
     }
 
+    @Test
+    void passesACutoverForAnotherIndexOnlyIfNoLiveNodeCompletesTheShard() {
+        reportOtherIndex(19, 20, 21);
+        ReplicaStatus oldShard = createReplica(1, 0, FOLLOWING, 0, 19, 20, 21);
+        ReplicaStatus newShard = createReplica(2, 0, FOLLOWING, 0, 19, 20, 21);
+        report("index-1", oldShard, newShard, createReplica(2, 1, BACKFILLING, 0));
+        assertThat(selectTickNumber(30)).contains(19L);
+
+        report("index-1", oldShard, newShard, createReplica(2, 1, ReplicaStatus.State.FAILED, 0));
+        assertThat(selectTickNumber(30)).contains(21L);
+    }
+
+    @Test
+    void waitsForAShardThatReplaysOnlyNearThePointOrIfNoOtherIndexCanAdvance() {
+        point = createTick(15);
+        report("index-1", createReplica(1, 0, FOLLOWING, 0, 15, 16), createReplica(1, 1, FOLLOWING, 0, 4));
+        assertThat(selectTickNumber(18)).isEmpty();
+
+        reportOtherIndex(15, 16);
+        assertThat(selectTickNumber(18)).contains(16L);
+
+        report("index-1", createReplica(1, 0, FOLLOWING, 0, 15, 16), createReplica(1, 1, FOLLOWING, 0, 5));
+        assertThat(selectTickNumber(18)).isEmpty();
+    }
+
+    private void reportOtherIndex(long... tickNumbers) {
+        hasOtherIndex = true;
+        List<Tick> ticks = createReplica(1, 0, FOLLOWING, 0, tickNumbers).heldTicks();
+        report("other-holder", new ReplicaStatus(new ShardId(2, 1, 0), FOLLOWING, ticks, 0, 0, 0, 0, 0, null));
+    }
+
     private Optional<Long> selectTickNumber(long syncedTickNumber) {
-        return new CandidateSelector(
-                        SimulatedRegion.REGION,
-                        table,
-                        CandidateSelectorTest::findCatalog,
-                        createTick(POINT),
-                        registerTick)
+        return new CandidateSelector(SimulatedRegion.REGION, table, this::findCatalog, point, registerTick)
                 .selectCandidate(createTick(syncedTickNumber))
                 .map(Tick::number);
     }
@@ -120,12 +149,15 @@ class CandidateSelectorTest {
         table.addReport(node, new ReplicaReport(0, 0, true, ServedPosition.NONE, List.of(replicas)));
     }
 
-    private static Optional<Catalog> findCatalog(long seqNo) {
+    private Optional<Catalog> findCatalog(long seqNo) {
+        IndexMetadata index = SimulatedRegion.createIndex(seqNo == 1 ? 1 : 2, 2);
+        IndexMetadata template = SimulatedRegion.createIndex(1, 1);
+        IndexMetadata other = new IndexMetadata(2, "other", template.generations(), template.activeGenerations(), null);
         return Optional.of(new Catalog(
                 seqNo,
                 History.EMPTY,
                 new Topology("us", List.of()),
-                List.of(SimulatedRegion.createIndex(seqNo == 1 ? 1 : 2, 2)),
+                hasOtherIndex ? List.of(index, other) : List.of(index),
                 Settings.DEFAULTS));
     }
 

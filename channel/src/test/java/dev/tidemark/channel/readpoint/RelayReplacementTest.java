@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replaced relays keep running here, and one gateway keeps the voting set that the test gives it. */
 class RelayReplacementTest {
@@ -86,6 +87,37 @@ class RelayReplacementTest {
         splitNetwork(Set.of("relay-1", "relay-2", OUTDATED_GATEWAY));
 
         assertThat(countReads(Duration.ofSeconds(2))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"relay-1", "relay-2", "relay-3", "relay-4"})
+    void servesWithoutHomeWhenAnyOneRelayDiesDuringAReplacement(String deadRelay) {
+        startRegion(5);
+        region.network.getProcess(deadRelay).kill();
+        region.answersProbes = false;
+
+        region.replaceRelay("relay-1", "relay-4");
+        region.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(countReads(Duration.ofSeconds(1))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"relay-1", "relay-3", "relay-4"})
+    void servesWhenOneRelayDiesAndAnotherRestartsDuringAReplacement(String restartedRelay) {
+        startRegion(6);
+        region.network.getProcess("relay-2").kill();
+
+        region.replaceRelay("relay-1", "relay-4");
+        region.network.getProcess(restartedRelay).kill();
+        region.simulation.runFor(Duration.ofSeconds(1));
+        restartRelay(restartedRelay, disks.get(restartedRelay), Settings.DEFAULTS);
+        region.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(countReads(Duration.ofSeconds(1))).isPositive();
+        assertThat(region.getVotingSet().joiningRelay()).isNull();
         assertThat(violations).isEmpty();
     }
 

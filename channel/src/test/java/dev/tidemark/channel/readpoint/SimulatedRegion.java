@@ -65,6 +65,7 @@ final class SimulatedRegion {
 
     boolean writing = true;
     boolean connected = true;
+    boolean answersProbes = true;
     History homeHistory = new History(List.of(new History.Epoch(7, 1)));
     private long receivedTickNumber = 1;
 
@@ -204,7 +205,7 @@ final class SimulatedRegion {
                         && admission.version() == getVotingSet().version()) {
                     commitVotingSet(
                             version -> new VotingSet(version, getVotingSet().voters(), null));
-                } else if (connected && request instanceof CommitProbe) {
+                } else if (connected && answersProbes && request instanceof CommitProbe) {
                     CommitPosition position =
                             new CommitPosition(getCommittedTick().seqNo(), homeHistory);
                     context.loop()

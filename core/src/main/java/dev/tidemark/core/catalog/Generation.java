@@ -21,9 +21,10 @@ public record Generation(
         LOCAL
     }
 
+    /** Returns no nodes for a shard that the placement lacks, which home then places. */
     public List<String> listReplicaNodes(String region, int shardNumber) {
-        List<List<String>> shards = placement.get(region);
-        return shards == null ? List.of() : shards.get(shardNumber);
+        List<List<String>> shards = placement.getOrDefault(region, List.of());
+        return shardNumber < shards.size() ? shards.get(shardNumber) : List.of();
     }
 
     public Generation withPlacement(String region, List<List<String>> nodesByShard) {

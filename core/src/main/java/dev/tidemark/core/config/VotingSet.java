@@ -1,5 +1,6 @@
 package dev.tidemark.core.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -8,15 +9,23 @@ import org.jspecify.annotations.Nullable;
  * The relays that hold one region's read point. Two successive versions differ in at most one voter.
  *
  * @param version the {@code seqNo} of the catalog that last changed the set; 0 for that of the first catalog
- * @param joiningRelay the voter that has replaced another, until it has merged the registers of the other two
+ * @param joiningRelay the voter that has replaced another, until it holds the read point
+ * @param leavingRelay the voter that {@code joiningRelay} replaces, unless that was itself still joining
  */
 public record VotingSet(
-        long version, List<Voter> voters, @Nullable String joiningRelay) {
+        long version,
+        List<Voter> voters,
+        @Nullable String joiningRelay,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String leavingRelay) {
     /** Precedes every set of a catalog. */
     public static final VotingSet UNKNOWN = new VotingSet(-1, List.of(), null);
 
     /** {@code joinVersion} distinguishes two periods in which the same relay votes. */
     public record Voter(String relay, long joinVersion) {}
+
+    public VotingSet(long version, List<Voter> voters, @Nullable String joiningRelay) {
+        this(version, voters, joiningRelay, null);
+    }
 
     /** Returns the first set of a region with {@code relays}. */
     public static VotingSet createInitial(long version, List<String> relays) {
@@ -52,6 +61,7 @@ public record VotingSet(
                 voters.stream()
                         .map(voter -> voter.relay().equals(oldRelay) ? new Voter(newRelay, newVersion) : voter)
                         .toList(),
-                newRelay);
+                newRelay,
+                joiningRelay == null ? oldRelay : null);
     }
 }

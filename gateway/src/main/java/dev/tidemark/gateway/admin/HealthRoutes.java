@@ -14,6 +14,7 @@ import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.gateway.region.ShardHealth;
 import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.tls.CertificateExpiry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,7 +90,7 @@ public final class HealthRoutes {
                         Health.ofRed(RestResponse.toApiException(failure).getReason()));
     }
 
-    private static Health assessReplicas(ReadPoint point, RegionStatus status, @Nullable String indexName) {
+    private Health assessReplicas(ReadPoint point, RegionStatus status, @Nullable String indexName) {
         List<IndexMetadata> indexes = RegionWaiter.selectIndexes(point.catalog(), indexName);
         ShardHealth shards = ShardHealth.countReplicas(indexes, status);
         List<String> problems = new ArrayList<>();
@@ -108,6 +109,9 @@ public final class HealthRoutes {
         }
         if (status.link().historyMismatch()) {
             problems.add("the history of home conflicts with the history of this region");
+        }
+        if (context.endpoint().listExpiringCertificates().stream().anyMatch(CertificateExpiry::hasPassed)) {
+            problems.add("TLS certificates have expired, so nodes cannot reconnect; see [warnings]");
         }
         Status level = problems.isEmpty() ? Status.GREEN : Status.YELLOW;
         return new Health(shards.isAvailable() ? level : Status.RED, shards, status.unavailableNodes(), problems);
@@ -144,6 +148,9 @@ public final class HealthRoutes {
                         "active_shards_percent_as_number",
                         replicaCount == 0 ? 100.0 : 100.0 * shards.currentCount() / replicaCount);
         health.problems().forEach(body.putArray("problems")::add);
+        context.endpoint().listExpiringCertificates().stream()
+                .map(CertificateExpiry::formatWarning)
+                .forEach(body.putArray("warnings")::add);
         return RestResponse.ofJson(timedOut ? 408 : 200, body);
     }
 }

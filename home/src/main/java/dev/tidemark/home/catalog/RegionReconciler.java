@@ -27,16 +27,18 @@ public record RegionReconciler(CatalogEditor editor, RegionStatus status) {
                                 && findDrainBlocker(node).isEmpty())
                         .findFirst()
                         .map(node -> membership.setState(node.name(), NodeState.DRAINED)))
-                .orElseGet(() ->
-                        isPointCurrent() ? new ShardBalancer(editor, status, maxMoveCount).planChanges() : catalog);
+                .orElseGet(() -> new ShardBalancer(editor, status, maxMoveCount).planChanges(isPointCurrent()));
     }
 
     /** Returns why the draining {@code node} is still needed. */
     public Optional<String> findDrainBlocker(NodeSpec node) {
         for (Role role : node.roles()) {
             List<String> activeNodes = getTopology().listActiveNodes(status.region(), role);
-            if (activeNodes.stream().filter(this::isAvailable).count()
-                    < getTopology().getMinimumNodeCount(status.region(), role)) {
+            // A working log node that left beside a failed one would lower the failures that the group survives.
+            int requiredCount = role == Role.LOG && isAvailable(node.name())
+                    ? activeNodes.size()
+                    : getTopology().getMinimumNodeCount(status.region(), role);
+            if (activeNodes.stream().filter(this::isAvailable).count() < requiredCount) {
                 return Optional.of("nodes "
                         + activeNodes.stream()
                                 .filter(name -> !isAvailable(name))

@@ -21,9 +21,10 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Plans the next placement changes of one region, once, from a report whose read point is past the catalog. A move is a
+ * Plans the next placement changes of one region, once, from a report of a relay that has the catalog. A move is a
  * single change, because an index node serves a replica that has moved until every new holder has the read point. The
  * plan needs no state but the catalog and the report, so a new leader continues it.
  */
@@ -33,9 +34,12 @@ final class ShardBalancer {
 
     private record Copy(String node, ShardId shard) {}
 
+    private record GenerationId(long indexId, int number) {}
+
     /** The mutable placement of one generation in the region. */
     private record Placement(
             List<ShardId> shards,
+            boolean serving,
             List<List<String>> nodesByShard,
             int copyCount,
             CopyQuotas quotas,
@@ -69,10 +73,10 @@ final class ShardBalancer {
     private final Set<String> targets;
 
     private final Map<Copy, ReplicaStatus> reports = new HashMap<>();
-    private final Map<Long, Placement> placementsByBeginSeqNo = new LinkedHashMap<>();
+    private final Map<GenerationId, Placement> placements = new LinkedHashMap<>();
     private final NodeLoads loads;
     private final Map<String, Integer> incomingCounts = new HashMap<>();
-    private boolean rebuilding;
+
     private int remainingMoveCount;
 
     /** With a {@code maxMoveCount} of 0, the region copies one replica at a time for each node that can be a source. */
@@ -88,9 +92,7 @@ final class ShardBalancer {
                         replicas.forEach(replica -> reports.put(new Copy(node, replica.shard()), replica)));
         remainingMoveCount = maxMoveCount > 0 ? maxMoveCount : Math.max(MIN_MOVE_COUNT, countSourceNodes());
         for (IndexMetadata index : editor.catalog().indexes()) {
-            List<Generation> generations = listGenerations(index, status.region());
-            rebuilding |= generations.size() > 1;
-            generations.forEach(generation -> addPlacement(index, generation));
+            listGenerations(index, status.region()).forEach(generation -> addPlacement(index, generation));
         }
     }
 
@@ -107,32 +109,49 @@ final class ShardBalancer {
     }
 
     /**
-     * Drains and replica counts come first. Balancing waits for a rebuild, whose cutover changes the loads, and for a
-     * node that is down, whose return changes the quotas.
+     * Drains and replica counts come first, and never wait for the read point, which may be waiting for them. Balancing
+     * waits for the point, for a rebuild, whose cutover changes the loads, and for a node that is down, whose return
+     * changes the quotas.
      */
-    Catalog planChanges() {
-        for (Placement placement : placementsByBeginSeqNo.values()) {
-            placement.shards().forEach(shard -> dropSurplusCopies(placement, shard));
-            addMissingCopies(placement);
-        }
-        if (!rebuilding && targets.size() == activeNodes.size()) {
+    Catalog planChanges(boolean pointCurrent) {
+        Map<Boolean, List<Placement>> placementsByServing =
+                placements.values().stream().collect(Collectors.partitioningBy(Placement::serving));
+        List<Placement> building = placementsByServing.getOrDefault(false, List.of());
+        // A rebuild can last for hours, or pause on a full disk, so its copies do not count against the serving ones.
+        repairCopies(placementsByServing.getOrDefault(true, List.of()));
+        repairCopies(building);
+        if (pointCurrent && building.isEmpty() && targets.size() == activeNodes.size()) {
             // The totals are evened out with the smallest shards, and with larger ones only once those have settled.
             boolean evensTotals = true;
-            for (Placement placement : placementsByBeginSeqNo.values().stream()
+            for (Placement placement : placements.values().stream()
                     .sorted(Comparator.comparingLong(this::getShardDocumentCount))
                     .toList()) {
                 balanceCopies(placement, evensTotals);
                 evensTotals &= placement.shards().stream().allMatch(shard -> countRecovering(placement, shard) == 0);
             }
         }
-        return new MembershipEditor(editor).mapGenerations((_, generation) -> {
-            Placement placement = placementsByBeginSeqNo.get(generation.beginSeqNo());
+        return new MembershipEditor(editor).mapGenerations((index, generation) -> {
+            Placement placement = placements.get(new GenerationId(index.id(), generation.number()));
             return placement == null
                     ? generation
                     : generation.withPlacement(
                             status.region(),
                             placement.nodesByShard().stream().map(List::copyOf).toList());
         });
+    }
+
+    private void repairCopies(List<Placement> group) {
+        for (Placement placement : group) {
+            for (ShardId shard : placement.shards()) {
+                placement.getNodes(shard).stream()
+                        .filter(node -> isRecovering(node, shard))
+                        .forEach(this::countIncomingCopy);
+            }
+        }
+        for (Placement placement : group) {
+            placement.shards().forEach(shard -> dropSurplusCopies(placement, shard));
+            addMissingCopies(placement);
+        }
     }
 
     private int countSourceNodes() {
@@ -155,16 +174,15 @@ final class ShardBalancer {
             for (String node : nodes) {
                 copyCounts.merge(node, 1, Integer::sum);
                 loads.addCopies(node, 1);
-                if (isRecovering(node, shard)) {
-                    countIncomingCopy(node);
-                }
                 // A node that is down keeps its copies: it is expected back unless it is drained.
                 movableCount -= activeNodes.contains(node) && !targets.contains(node) ? 1 : 0;
             }
         }
         CopyQuotas quotas = new CopyQuotas(targets, loads, shards.size(), Math.max(0, movableCount));
-        placementsByBeginSeqNo.put(
-                generation.beginSeqNo(), new Placement(shards, nodesByShard, copyCount, quotas, copyCounts));
+        boolean serving = index.getActiveGeneration(status.region()).number() == generation.number();
+        placements.put(
+                new GenerationId(index.id(), generation.number()),
+                new Placement(shards, serving, nodesByShard, copyCount, quotas, copyCounts));
     }
 
     private void dropSurplusCopies(Placement placement, ShardId shard) {

@@ -42,7 +42,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private final StateMachineDriver driver;
     private final EventLoop downloadLoop;
     private final LogRetention retention;
-    private final LeaderDuties leaderDuties;
+    private final LeaderMaintenance leaderMaintenance;
 
     /** At most one of these two is set. With neither, the node cannot report its status. */
     private volatile @Nullable RatisMember member;
@@ -63,7 +63,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         this.driver = driver;
         this.downloadLoop = downloadLoop;
         this.retention = LogRetention.fromSettings(context.settings());
-        this.leaderDuties = new LeaderDuties(context, driver);
+        this.leaderMaintenance = new LeaderMaintenance(context, driver);
         this.forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
     }
 
@@ -95,6 +95,10 @@ final class MemberSupervisor implements LogRecovery.Listener {
         return recovered && following;
     }
 
+    boolean hasLeftGroup(String node) {
+        return leaderMaintenance.hasLeftGroup(node);
+    }
+
     void rejoinAsEmpty(String reason) {
         runStep(() -> {
             unsavedDamage = reason;
@@ -103,7 +107,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     void closeMember() {
-        findMember().ifPresent(leaderDuties::transferLeadership);
+        findMember().ifPresent(leaderMaintenance::transferLeadership);
         closed = true;
         stopRecovery();
         stopServer();
@@ -243,7 +247,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
                     driver.getAppliedPosition());
         }
         current.maybeCampaign();
-        leaderDuties.checkLeadership(current);
+        leaderMaintenance.checkLeadership(current);
     }
 
     private void maintainFiles() throws IOException {

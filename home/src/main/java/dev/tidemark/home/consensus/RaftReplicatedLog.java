@@ -107,6 +107,11 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean hasLeftGroup(String node) {
+        return supervisor.hasLeftGroup(node);
+    }
+
+    @Override
     public void rejoinAsEmpty(String reason) {
         driver.suspendState();
         supervisorLoop.execute(() -> supervisor.rejoinAsEmpty(reason));

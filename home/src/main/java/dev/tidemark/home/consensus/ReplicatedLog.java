@@ -39,6 +39,14 @@ public interface ReplicatedLog extends AutoCloseable {
     boolean isRecovered();
 
     /**
+     * Returns whether this leader knows that no member needs the drained log node {@code node} any more: its removal is
+     * committed, and every member that answers has applied it. A log without members returns true.
+     */
+    default boolean hasLeftGroup(String node) {
+        return true;
+    }
+
+    /**
      * Stops using this node's log and state, durably, and rejoins the group as a new member. The state is cleared only
      * once a leader is known to exist. For a corrupt state.
      *

@@ -19,10 +19,16 @@ import dev.tidemark.home.store.DocumentReader;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Everything that a log node does only while it leads, for one term. Confined to the term's event loop. */
 final class Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
     /** On an idle log, the probes of this interval share one barrier entry. Otherwise they share the next batch. */
     private static final Duration PROBE_BARRIER_INTERVAL = Duration.ofMillis(20);
 
@@ -35,6 +41,7 @@ final class Leader {
     private final RebuildMonitor rebuilds;
     private final MembershipMonitor membership;
     private final CatalogService catalogService;
+    private long failedCatalogSeqNo;
 
     /** Opens the term after {@code applied}, all of which {@code store} must show. */
     Leader(LeaderTerm term, AppliedState applied, DocumentReader store, CommitTimeline timeline) {
@@ -103,10 +110,29 @@ final class Leader {
                 regions.getAppliedSeqNo(region, catalog),
                 regions.getSecondCopySeqNo(region, catalog));
         CatalogEditor editor = catalogService.createEditor();
-        Catalog rebuilt = rebuilds.evaluateReport(status, editor);
-        Catalog next = rebuilt.seqNo() != catalog.seqNo() ? rebuilt : membership.evaluateReport(status, editor);
-        if (next.seqNo() != catalog.seqNo()) {
-            catalogService.changeCatalog(_ -> next);
+        planChange(region, () -> rebuilds.evaluateReport(status, editor))
+                .or(() -> planChange(region, () -> membership.evaluateReport(status, editor)))
+                .ifPresent(next -> catalogService.changeCatalog(_ -> next));
+    }
+
+    /**
+     * Returns the catalog of {@code planner} if it is a new one. A planner that throws has proposed nothing, and would
+     * throw for the same catalog on every later leader, so its failure must not halt the node.
+     */
+    private Optional<Catalog> planChange(String region, Supplier<Catalog> planner) {
+        long catalogSeqNo = proposer.getCatalog().seqNo();
+        try {
+            return Optional.of(planner.get()).filter(next -> next.seqNo() != catalogSeqNo);
+        } catch (RuntimeException e) {
+            if (failedCatalogSeqNo != catalogSeqNo) {
+                failedCatalogSeqNo = catalogSeqNo;
+                LOG.error(
+                        "cannot plan the cutovers or moves of region [{}] for the catalog at seq_no {}",
+                        region,
+                        catalogSeqNo,
+                        e);
+            }
+            return Optional.empty();
         }
     }
 
@@ -147,6 +173,10 @@ final class Leader {
             return new ReplicationStatus(
                     catalog.topology().homeRegion(), leaderNode, proposer.getAppendedSeqNo(), replication);
         });
+    }
+
+    CompletableFuture<CatalogResponse> removeNode(String node) {
+        return catalogService.changeCatalog(editor -> membership.removeNode(editor, node));
     }
 
     CompletableFuture<GetNodesRequest.NodeList> describeNodes() {

@@ -139,7 +139,7 @@ public final class LeaderService {
                 DrainNodeRequest.class,
                 (editor, request) ->
                         request.draining() ? editor.drainNode(request.node()) : editor.cancelDrain(request.node()));
-        registerMembershipChange(RemoveNodeRequest.class, (editor, request) -> editor.removeNode(request.node()));
+        registerHandler(RemoveNodeRequest.class, (current, request) -> current.removeNode(request.node()));
         registerMembershipChange(RemoveRegionRequest.class, (editor, request) -> editor.removeRegion(request.region()));
         registerMembershipChange(
                 SetReplicaCountRequest.class,

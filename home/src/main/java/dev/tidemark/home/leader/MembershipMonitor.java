@@ -1,16 +1,20 @@
 package dev.tidemark.home.leader;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.HomeSettings;
 import dev.tidemark.home.api.GetNodesRequest.NodeList;
 import dev.tidemark.home.api.GetNodesRequest.NodeStatus;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.MembershipEditor;
 import dev.tidemark.home.catalog.RegionReconciler;
+import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,12 +27,14 @@ final class MembershipMonitor {
     private static final Duration PLAN_INTERVAL = Duration.ofMillis(250);
 
     private final EventLoop loop;
+    private final ReplicatedLog log;
     private final RegionMonitor regions;
     private final int maxMoveCount;
     private final Map<String, Long> planNanosByRegion = new HashMap<>();
 
     MembershipMonitor(LeaderTerm term, RegionMonitor regions) {
         this.loop = term.loop();
+        this.log = term.log();
         this.regions = regions;
         maxMoveCount = term.settings().get(HomeSettings.MAX_CONCURRENT_MOVES);
     }
@@ -49,8 +55,26 @@ final class MembershipMonitor {
                 .toList());
     }
 
+    Catalog removeNode(CatalogEditor editor, String node) {
+        if (isLeavingGroup(editor.catalog().topology(), node)) {
+            throw ApiException.illegalArgument(
+                    "node [" + node + "] is still leaving the Raft group; remove it once [safe_to_stop] is true");
+        }
+        return new MembershipEditor(editor).removeNode(node);
+    }
+
+    /** The drained state starts a log node's removal from Raft. Until that has ended, a restart needs its answer. */
+    private boolean isLeavingGroup(Topology topology, String node) {
+        return topology.getState(node) == NodeState.DRAINED
+                && topology.getNode(node).hasRole(Role.LOG)
+                && !log.hasLeftGroup(node);
+    }
+
     private NodeStatus describeNode(CatalogEditor editor, NodeSpec node) {
         Topology topology = editor.catalog().topology();
+        if (isLeavingGroup(topology, node.name())) {
+            return new NodeStatus(node, NodeState.DRAINING, null, false, 0, "it is leaving the Raft group");
+        }
         NodeState state = topology.getState(node.name());
         Optional<RegionReconciler> report = regions.findNewestStatus(node.region())
                 .filter(_ -> state != NodeState.DRAINED && regions.isReachable(node.region()))

@@ -33,7 +33,11 @@ final class RebuildMonitor {
     /** How long a cutover waits for a replica that is down or has failed, once another copy of its shard is ready. */
     private static final Duration MISSING_REPLICA_TIMEOUT = Duration.ofSeconds(10);
 
-    private record BuildId(long generationBeginSeqNo, String region) {}
+    private record BuildId(long indexId, int generation, String region) {
+        static BuildId ofTarget(IndexMetadata index, String region) {
+            return new BuildId(index.id(), index.getTargetGeneration().number(), region);
+        }
+    }
 
     private record Copy(ShardId shard, String node) {}
 
@@ -70,15 +74,14 @@ final class RebuildMonitor {
         Catalog catalog = editor.catalog();
         builds.keySet()
                 .removeIf(id -> catalog.indexes().stream()
-                        .noneMatch(index -> index.getTargetGeneration().beginSeqNo() == id.generationBeginSeqNo()));
+                        .noneMatch(index -> BuildId.ofTarget(index, id.region()).equals(id)));
         for (IndexMetadata index : catalog.indexes()) {
             if (index.rebuild() == null) {
                 continue;
             }
             Map<ShardId, Map<String, ReplicaStatus>> replicas =
                     collectReplicas(status, index, index.getTargetGeneration());
-            Build build = builds.computeIfAbsent(
-                    new BuildId(index.getTargetGeneration().beginSeqNo(), status.region()), _ -> new Build());
+            Build build = builds.computeIfAbsent(BuildId.ofTarget(index, status.region()), _ -> new Build());
             boolean building = CatalogEditor.listBuildingRegions(index).contains(status.region());
             if (building || !build.observed) {
                 updateProgress(build, replicas, building ? countActiveDocuments(status, index) : 0);
@@ -121,7 +124,7 @@ final class RebuildMonitor {
 
     private RegionProgress describeProgress(IndexMetadata index, String region) {
         Generation target = index.getTargetGeneration();
-        Build build = builds.getOrDefault(new BuildId(target.beginSeqNo(), region), new Build());
+        Build build = builds.getOrDefault(BuildId.ofTarget(index, region), new Build());
         boolean switched = index.getActiveGeneration(region).number() == target.number();
         if (switched || build.ready) {
             // The region is active only once its own read point has passed the cutover.

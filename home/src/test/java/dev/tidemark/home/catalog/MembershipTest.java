@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -150,6 +151,48 @@ class MembershipTest {
         }
         assertThat(roundSizes).startsWith(3, 6, 12, 24, 30).hasSizeLessThanOrEqualTo(7);
         assertThat(countCopiesByNode().values()).hasSize(30).containsOnly(3L);
+    }
+
+    @Test
+    void keepsThePlacementOfEachIndexAfterAReseed() {
+        createIndex("items", 2, 1);
+        createIndex("other", 1, 0);
+        catalog = createEditor().replaceGenerations(0);
+        completeCopies();
+
+        reconcileFully();
+
+        assertWithinQuotas("items", 2, 2);
+        assertWithinQuotas("other", 1, 1);
+    }
+
+    @Test
+    void repairsAStoredPlacementThatLacksShards() {
+        createIndex("items", 2, 0);
+        change(editor ->
+                editor.mapGenerations((_, generation) -> generation.withPlacement("eu", List.of(List.of("eu-1")))));
+
+        assertThat(reconcileOnce()).isTrue();
+
+        assertThat(catalog.getIndex("items").getTargetGeneration().listReplicaNodes("eu", 1))
+                .hasSize(1);
+    }
+
+    @Test
+    void stalledRebuildDoesNotDelayTheRepairOfAnotherIndex() {
+        createIndex("stalled", 1, 0);
+        createIndex("items", 1, 0);
+        catalog = createEditor()
+                .beginRebuild(
+                        "stalled",
+                        new Layout(6, 1, false, "{}", "{}"),
+                        RebuildOptions.extractOptions(Json.MAPPER.createObjectNode()),
+                        _ -> true);
+        change(editor -> editor.setReplicaCount("items", 1));
+
+        assertThat(reconcileOnce()).isTrue();
+
+        assertWithinQuotas("items", 1, 2);
     }
 
     @Test

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.LogCluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -44,12 +47,36 @@ class LogMembershipTest {
         }
     }
 
+    @Test
+    void survivesARestartOfEveryNodeAsSoonAsADrainedNodeHasLeftTheGroup(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 4)) {
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            String drained = cluster.listFollowers().getFirst();
+            assertThat(cluster.awaitLeader().log().hasLeftGroup(drained)).isFalse();
+
+            publishTopology(
+                    cluster,
+                    1,
+                    new Topology("home", cluster.getTopology().nodes(), Map.of(drained, NodeState.DRAINED), Map.of()));
+            await().until(() -> cluster.awaitLeader().log().hasLeftGroup(drained));
+            cluster.killAll();
+            cluster.removeNodeSpec(drained);
+
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+
     private static void publishTopology(LogCluster cluster, long seqNo) {
+        publishTopology(cluster, seqNo, cluster.getTopology());
+    }
+
+    private static void publishTopology(LogCluster cluster, long seqNo, Topology topology) {
         for (Node node : cluster.listNodes()) {
             node.context()
                     .membership()
-                    .observeCatalog(
-                            new Catalog(seqNo, History.EMPTY, cluster.getTopology(), List.of(), Settings.DEFAULTS));
+                    .observeCatalog(new Catalog(seqNo, History.EMPTY, topology, List.of(), Settings.DEFAULTS));
         }
     }
 }

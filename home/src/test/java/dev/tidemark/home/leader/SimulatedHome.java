@@ -41,10 +41,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
 
     /** While true, the log refuses new entries and commits those that it has, as before a handover. */
     boolean draining;
+
+    /** The log nodes whose removal from the group is committed. */
+    final Set<String> formerMembers = new HashSet<>();
 
     /** The usual maximum delay between a commit and its write to the store. */
     int maxStoreDelayMs = 10;
@@ -280,6 +285,11 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     @Override
     public boolean isRecovered() {
         return true;
+    }
+
+    @Override
+    public boolean hasLeftGroup(String node) {
+        return formerMembers.contains(node);
     }
 
     @Override

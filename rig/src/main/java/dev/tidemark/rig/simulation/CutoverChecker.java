@@ -26,7 +26,9 @@ final class CutoverChecker extends Checker {
     void checkCatalog(long seqNo) {
         for (String region : topology.listRegions()) {
             for (ShardId shard : listSwitchedShards(region, seqNo - 1, seqNo)) {
-                if (getHeldSeqNos(region, shard).isEmpty()) {
+                // A re-seed names generations that every region has yet to build.
+                if (getHeldSeqNos(region, shard).isEmpty()
+                        && history.getCatalogAt(seqNo).history().reseedSeqNo() != seqNo) {
                     reportViolation("home switches region " + region + " to shard " + shard + ", which is not built");
                 }
             }
@@ -37,12 +39,23 @@ final class CutoverChecker extends Checker {
     void checkPoint(String region, Tick previous, Tick point) {
         for (ShardId shard : listSwitchedShards(region, previous.seqNo(), point.seqNo())) {
             Long heldSeqNo = getHeldSeqNos(region, shard).floor(point.seqNo());
-            if (heldSeqNo == null
-                    || !history.listActiveShards(region, heldSeqNo).contains(shard)) {
+            if ((heldSeqNo == null
+                            || !history.listActiveShards(region, heldSeqNo).contains(shard))
+                    && !hasOtherIndexAdvanced(region, shard, previous, point)) {
                 reportViolation("region " + region + " publishes " + point + ", but shard " + shard
                         + " has held no tick since its cutover");
             }
         }
+    }
+
+    /** The point passes a cutover to a lost shard only for another index. Reads of that shard then fail. */
+    private boolean hasOtherIndexAdvanced(String region, ShardId shard, Tick previous, Tick point) {
+        return heldSeqNos.entrySet().stream()
+                .filter(entry -> entry.getKey().region().equals(region)
+                        && entry.getKey().shard().indexId() != shard.indexId())
+                .anyMatch(entry -> entry.getValue().subSet(previous.seqNo(), false, point.seqNo(), true).stream()
+                        .anyMatch(seqNo -> history.listActiveShards(region, seqNo)
+                                .containsAll(List.of(shard, entry.getKey().shard()))));
     }
 
     private List<ShardId> listSwitchedShards(String region, long previousSeqNo, long seqNo) {

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
@@ -73,6 +74,18 @@ final class SimulatedCluster {
 
     List<String> listRegions() {
         return scenario.topology().listRegions();
+    }
+
+    /** Returns the newest committed catalog. */
+    Catalog getCatalog() {
+        return history.getState().catalog();
+    }
+
+    SimulatedNode getNode(String name) {
+        return nodes.stream()
+                .filter(node -> node.getSpec().name().equals(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     List<SimulatedNode> listNodes() {

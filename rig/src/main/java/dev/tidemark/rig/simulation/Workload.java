@@ -2,8 +2,12 @@ package dev.tidemark.rig.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.channel.uplink.RegionReport;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.core.record.Tick;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.home.api.AbortRebuildRequest;
 import dev.tidemark.home.api.AllowCutoverRequest;
@@ -11,6 +15,7 @@ import dev.tidemark.home.api.BeginRebuildRequest;
 import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.DeleteIndexRequest;
 import dev.tidemark.home.api.DrainNodeRequest;
+import dev.tidemark.home.api.ReseedRequest;
 import dev.tidemark.home.api.SetReplicaCountRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
@@ -19,6 +24,7 @@ import dev.tidemark.transport.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -70,7 +76,20 @@ final class Workload {
     }
 
     void createIndex(String name) {
-        callHome(new CreateIndexRequest(name, ("{" + drawSettings() + "}").getBytes(UTF_8)));
+        createIndex(name, drawSettings());
+    }
+
+    void createIndex(String name, String settings) {
+        callHome(new CreateIndexRequest(name, ("{" + settings + "}").getBytes(UTF_8)));
+    }
+
+    /** Home accepts a re-seed only after a report of another history, so one is sent in the name of no real relay. */
+    void reseedRegions() {
+        LinkStatus link = new LinkStatus(
+                null, null, List.of(), cluster.getHistory().getState().seqNo(), 0, 0, 0, true);
+        RegionStatus status = new RegionStatus(
+                cluster.listRegions().getLast(), "restored", Tick.ZERO, null, Map.of(), link, Map.of(), List.of());
+        callHome(new RegionReport(status)).thenRun(() -> callHome(new ReseedRequest()));
     }
 
     void deleteIndex(String name) {
@@ -102,9 +121,13 @@ final class Workload {
         callHome(new AllowCutoverRequest(name, null));
     }
 
+    static String formatSettings(int shardCount, int replicaCount) {
+        return "\"settings\":{\"allow_recreate\":true,\"number_of_shards\":" + shardCount + ",\"number_of_replicas\":"
+                + replicaCount + "}";
+    }
+
     private String drawSettings() {
-        return "\"settings\":{\"allow_recreate\":true,\"number_of_shards\":" + random.nextInt(1, 4)
-                + ",\"number_of_replicas\":" + Scenario.selectElement(random, List.of(0, 1, 1, 1, 2)) + "}";
+        return formatSettings(random.nextInt(1, 4), Scenario.selectElement(random, List.of(0, 1, 1, 1, 2)));
     }
 
     private void sendWrites(int count) {

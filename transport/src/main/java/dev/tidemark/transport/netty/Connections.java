@@ -8,6 +8,7 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.TransportSettings;
 import dev.tidemark.transport.netty.NettyTransport.Identity;
+import dev.tidemark.transport.tls.CertificateExpiry;
 import dev.tidemark.transport.tls.NodeCertificate;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import io.micrometer.core.instrument.Gauge;
@@ -193,6 +194,15 @@ final class Connections {
                 limits,
                 listener,
                 metrics.counter("tidemark.transport.sent.bytes", "lane", laneName, "peer_region", region));
+    }
+
+    List<CertificateExpiry> listExpiringCertificates() {
+        return tls == null
+                ? List.of()
+                : tls.listExpiringCertificates().stream()
+                        .filter(expiry ->
+                                membership.getTopology().findNode(expiry.node()).isPresent())
+                        .toList();
     }
 
     private void answerHandshake(Channel channel, String text) {

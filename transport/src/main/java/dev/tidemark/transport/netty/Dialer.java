@@ -122,13 +122,14 @@ final class Dialer {
                         Handshake.initializeChannel(channel, tls).whenComplete((refusal, failure) -> {
                             if (failure == null) {
                                 completeHandshake(attempt, channel, refusal, startNanos);
-                            } else if ((failure instanceof DecoderException ? failure.getCause() : failure)
-                                    instanceof SSLException cause) {
+                            } else if (tls != null
+                                    && (failure instanceof DecoderException ? failure.getCause() : failure)
+                                            instanceof SSLException cause) {
                                 abortHandshake(
                                         channel,
                                         cause instanceof NotSslRecordException
                                                 ? "it does not use TLS"
-                                                : "TLS: " + cause.getMessage());
+                                                : "TLS: " + tls.describeFailure(handshake, cause));
                             }
                         });
                     }

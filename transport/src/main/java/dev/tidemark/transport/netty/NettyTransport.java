@@ -20,11 +20,13 @@ import dev.tidemark.transport.TransportSettings;
 import dev.tidemark.transport.netty.Connection.WriteObserver;
 import dev.tidemark.transport.netty.Frame.Kind;
 import dev.tidemark.transport.netty.PendingCalls.Call;
+import dev.tidemark.transport.tls.CertificateExpiry;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -87,6 +89,7 @@ public final class NettyTransport implements AutoCloseable {
             transport.close();
             throw e;
         }
+        var _ = transport.threads.data().scheduleAtFixedRate(transport::logCertificateExpiry, 0, 1, TimeUnit.HOURS);
         return transport;
     }
 
@@ -106,6 +109,12 @@ public final class NettyTransport implements AutoCloseable {
         threads.data().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
         controlStopped.awaitUninterruptibly(2, TimeUnit.SECONDS);
         pendingCalls.close();
+    }
+
+    private void logCertificateExpiry() {
+        connections.listExpiringCertificates().stream()
+                .filter(expiry -> expiry.node().equals(localNode))
+                .forEach(expiry -> LOGGER.warn("{}", expiry.formatWarning()));
     }
 
     private Inbox getInbox(Role role) {
@@ -319,6 +328,11 @@ public final class NettyTransport implements AutoCloseable {
         public <R, Q extends Request<R>> void onRequest(
                 Class<Q> type, Executor executor, BiFunction<Address, Q, CompletableFuture<R>> handler) {
             getInbox(address.role()).registerRequestHandler(type, executor, handler);
+        }
+
+        @Override
+        public List<CertificateExpiry> listExpiringCertificates() {
+            return connections.listExpiringCertificates();
         }
 
         @Override

@@ -67,6 +67,11 @@ public record NodeCertificate(X509Certificate certificate, PrivateKey privateKey
         return getCommonName((X509Certificate) session.getPeerCertificates()[0]);
     }
 
+    public static CertificateExpiry getExpiry(X509Certificate certificate) {
+        return new CertificateExpiry(
+                getCommonName(certificate), certificate.getNotAfter().toInstant());
+    }
+
     public double getRemainingSeconds() {
         return (double)
                 Duration.between(Instant.now(), certificate.getNotAfter().toInstant())

@@ -16,6 +16,7 @@ import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.tls.CertificateAuthority;
+import dev.tidemark.transport.tls.CertificateExpiry;
 import dev.tidemark.transport.tls.NodeCertificate;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -32,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +110,29 @@ class TransportTlsTest {
         Endpoint foreign = startNode("b", foreignSettings);
         assertUndelivered(foreign, "a");
         assertUndelivered(member, "b");
+    }
+
+    @Test
+    void reportsACertificateOnBothNodesBeforeAndAfterItExpires() throws IOException {
+        CertificateAuthority authority =
+                CertificateAuthority.openAuthority(new SecurityDirectory(directory.resolve("cluster")), "cluster");
+        authority.issueCertificate("a", List.of(), CertificateAuthority.NODE_VALIDITY);
+        Endpoint client = startNode("a", clusterSettings);
+        assertThat(client.listExpiringCertificates()).isEmpty();
+
+        Endpoint server = startNode("b", clusterSettings);
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> callEcho(client, "b", Lane.CONTROL, new byte[1]).join().length == 1);
+
+        assertThat(client.listExpiringCertificates())
+                .isEqualTo(server.listExpiringCertificates())
+                .map(CertificateExpiry::formatWarning)
+                .singleElement()
+                .asString()
+                .contains("node [b] expires at", "init --renew");
+        assertThat(new CertificateExpiry("b", Instant.EPOCH).formatWarning())
+                .contains("node [b] expired at 1970-01-01");
     }
 
     @Test

@@ -1,17 +1,22 @@
 package dev.tidemark.home.consensus;
 
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A leader's periodic work: it resigns an ended term, and keeps the membership current. Confined to the loop. */
-final class LeaderDuties {
-    private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
+final class LeaderMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderMaintenance.class);
     private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
 
@@ -22,12 +27,20 @@ final class LeaderDuties {
     private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
     private long lastPollNanos;
 
-    LeaderDuties(RoleContext context, StateMachineDriver driver) {
+    /** The nodes that no member listed in the last round of this term, during which no change was in progress. */
+    private volatile Set<String> formerMembers = Set.of();
+
+    LeaderMaintenance(RoleContext context, StateMachineDriver driver) {
         this.context = context;
         this.driver = driver;
         this.majorityTimeout =
                 context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(3);
         this.lastPollNanos = context.loop().getNanoTime();
+    }
+
+    /** Thread-safe. */
+    boolean hasLeftGroup(String node) {
+        return formerMembers.contains(node);
     }
 
     void checkLeadership(RatisMember member) {
@@ -43,7 +56,10 @@ final class LeaderDuties {
                 lastPollNanos = context.loop().getNanoTime();
                 membershipChange = updateMembership(member, led);
             }
-        } else if (member.isLeader(lastLedTerm) && resignation.isDone()) {
+            return;
+        }
+        formerMembers = Set.of();
+        if (member.isLeader(lastLedTerm) && resignation.isDone()) {
             // The term accepts no more appends, so only an election lets writes continue.
             resignation = member.resignLeadership();
         }
@@ -59,9 +75,27 @@ final class LeaderDuties {
     }
 
     private CompletableFuture<?> updateMembership(RatisMember member, LeaderTerm led) {
-        List<String> logNodes = context.getTopology().listLogNodes();
+        Topology topology = context.getTopology();
+        List<String> logNodes = topology.listLogNodes();
         return StatusRound.pollNodes(context.endpoint(), logNodes)
-                .thenComposeAsync(round -> changeMembers(member, led, logNodes, round), context.loop());
+                .thenComposeAsync(
+                        round -> {
+                            formerMembers =
+                                    round.findAnswer(context.node().name()).isPresent()
+                                            ? collectFormerMembers(topology, round)
+                                            : Set.of();
+                            return changeMembers(member, led, logNodes, round);
+                        },
+                        context.loop());
+    }
+
+    private static Set<String> collectFormerMembers(Topology topology, StatusRound round) {
+        return topology.nodes().stream()
+                .map(NodeSpec::name)
+                .filter(node -> topology.getState(node) == NodeState.DRAINED
+                        && round.answers().stream()
+                                .noneMatch(answer -> answer.listMemberNodes().contains(node)))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     private CompletableFuture<Boolean> changeMembers(

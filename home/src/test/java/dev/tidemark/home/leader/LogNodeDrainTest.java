@@ -1,0 +1,74 @@
+package dev.tidemark.home.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.channel.uplink.RegionReport;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.api.AddNodesRequest;
+import dev.tidemark.home.api.DrainNodeRequest;
+import dev.tidemark.home.api.GetNodesRequest;
+import dev.tidemark.home.api.RemoveNodeRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LogNodeDrainTest {
+    private static final String NODE = "us-4";
+
+    private final SimulatedHome home = new SimulatedHome(1, Map.of());
+
+    @BeforeEach
+    void addAndDrainNode() {
+        home.call(new AddNodesRequest(
+                List.of(new NodeSpec(NODE, "us", List.of(Role.LOG), "127.0.0.1", 0, 0, 0, Map.of()))));
+        home.call(new DrainNodeRequest(NODE, true));
+    }
+
+    @Test
+    void isSafeToStopOnlyOnceRaftHasRemovedIt() {
+        reportHomeRegion(List.of());
+
+        assertThat(getNodeStatus().state()).isEqualTo(NodeState.DRAINING);
+        assertThatThrownBy(() -> home.call(new RemoveNodeRequest(NODE))).hasMessageContaining("leaving the Raft group");
+
+        home.formerMembers.add(NODE);
+        assertThat(getNodeStatus().state()).isEqualTo(NodeState.DRAINED);
+        assertThat(home.call(new RemoveNodeRequest(NODE)).catalog().topology().findNode(NODE))
+                .isEmpty();
+    }
+
+    @Test
+    void staysAMemberWhileAnotherLogNodeIsDownUnlessItIsDownItself() {
+        home.call(new AddNodesRequest(
+                List.of(new NodeSpec("us-5", "us", List.of(Role.LOG), "127.0.0.1", 0, 0, 0, Map.of()))));
+
+        reportHomeRegion(List.of("us-5"));
+        assertThat(getNodeStatus().drainBlocker()).isEqualTo("nodes [us-5] are down or recovering");
+
+        reportHomeRegion(List.of(NODE, "us-5"));
+        assertThat(home.getApplied().catalog().topology().listLogNodes()).doesNotContain(NODE);
+    }
+
+    private void reportHomeRegion(List<String> unavailableNodes) {
+        Tick tick = home.getApplied().tick();
+        LinkStatus link = new LinkStatus("us-1", "us", List.of(), tick.seqNo(), 0, 0, 0, false);
+        home.call(new RegionReport(
+                new RegionStatus("us", "us-1", tick, 100L, Map.of(), link, Map.of(), unavailableNodes)));
+        home.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    private GetNodesRequest.NodeStatus getNodeStatus() {
+        return home.call(new GetNodesRequest()).nodes().stream()
+                .filter(node -> node.spec().name().equals(NODE))
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,134 @@
+package dev.tidemark.rig.simulation;
+
+import static dev.tidemark.rig.simulation.Workload.formatSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.read.ReadResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** Each case stops one index for good, or changes the members, and demands that everything else goes on. */
+class RecoveryScenarioTest {
+    private static final String OTHER_INDEX = "shops";
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    private SimulatedCluster cluster;
+    private Workload workload;
+
+    @Test
+    void movesAShardOffDeadHoldersWhileTheReadPointIsStalled() {
+        startCluster(new SizedRegion(4, 1, 1, 2));
+        List<String> holders = listHolders(Workload.MAIN_INDEX);
+        holders.forEach(this::killNode);
+        cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+        holders.forEach(workload::drainNode);
+
+        assertServesFreshReads(Workload.MAIN_INDEX);
+        waitUntil(
+                () -> holders.stream().allMatch(node -> getCatalog().topology().getState(node) == NodeState.DRAINED));
+    }
+
+    @Test
+    void cutoverToALostShardDoesNotStopAnotherIndex() {
+        startCluster(new SizedRegion(3, 1, 1, 2));
+        createOtherIndex(1, 2);
+
+        String holder = killHolderAtCutover();
+
+        assertServesFreshReads(OTHER_INDEX);
+        workload.drainNode(holder);
+        assertServesFreshReads(Workload.MAIN_INDEX);
+    }
+
+    @Test
+    void onlyIndexServesItsOldGenerationUntilTheLostShardIsRestored() {
+        startCluster(new SizedRegion(3, 1, 1, 3));
+
+        String holder = killHolderAtCutover();
+        cluster.getSimulation().runFor(Duration.ofSeconds(5));
+
+        assertThat(isServed(Workload.MAIN_INDEX, FreshnessDemand.NONE)).isTrue();
+        workload.drainNode(holder);
+        assertServesFreshReads(Workload.MAIN_INDEX);
+    }
+
+    @Test
+    void reseedsIndexesOfDifferentShardCounts() {
+        startCluster(new SizedRegion(3, 1, 2, 2));
+        createOtherIndex(1, 1);
+
+        waitUntil(() -> {
+            workload.reseedRegions();
+            return getCatalog().history().reseedSeqNo() > 0;
+        });
+        cluster.getSimulation().runFor(Duration.ofSeconds(10));
+
+        assertServesFreshReads(Workload.MAIN_INDEX);
+        assertServesFreshReads(OTHER_INDEX);
+    }
+
+    private void startCluster(SizedRegion region) {
+        cluster = region.startLoadedCluster(1, Defect.NONE);
+        workload = new Workload(cluster);
+    }
+
+    private void createOtherIndex(int shardCount, int replicaCount) {
+        workload.createIndex(OTHER_INDEX, formatSettings(shardCount, replicaCount));
+        waitUntil(() -> getCatalog().findIndex(OTHER_INDEX).isPresent());
+        assertServesFreshReads(OTHER_INDEX);
+    }
+
+    /** Kills the only holder of a new shard after home has committed the cutover, and before the region receives it. */
+    private String killHolderAtCutover() {
+        workload.beginRebuild(Workload.MAIN_INDEX, formatSettings(2, 0), "home", "auto");
+        assertThat(cluster.getSimulation()
+                        .runUntil(() -> getActiveGeneration(Workload.MAIN_INDEX).number() == 2, TIMEOUT))
+                .isTrue();
+        String holder = listHolders(Workload.MAIN_INDEX).getFirst();
+        killNode(holder);
+        return holder;
+    }
+
+    private void assertServesFreshReads(String indexName) {
+        waitUntil(() -> isServed(
+                indexName, new FreshnessDemand(cluster.getHistory().getState().seqNo(), null, Duration.ofSeconds(1))));
+    }
+
+    private boolean isServed(String indexName, FreshnessDemand demand) {
+        GatewayNode gateway = SimulatedCluster.listGateways(cluster.listNodes(SizedRegion.NAME))
+                .getFirst();
+        return cluster.awaitResult(gateway.readIndex(indexName, demand))
+                .filter(ReadResult.Success.class::isInstance)
+                .isPresent();
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        assertThat(cluster.waitUntil(condition, TIMEOUT))
+                .as(cluster::describeState)
+                .isTrue();
+    }
+
+    private void killNode(String name) {
+        SimulatedNode node = cluster.getNode(name);
+        node.killProcess(node.getDisks());
+    }
+
+    private List<String> listHolders(String indexName) {
+        return getActiveGeneration(indexName).listReplicaNodes(SizedRegion.NAME, 0);
+    }
+
+    private Generation getActiveGeneration(String indexName) {
+        return getCatalog().getIndex(indexName).getActiveGeneration(SizedRegion.NAME);
+    }
+
+    private Catalog getCatalog() {
+        return cluster.getCatalog();
+    }
+}
