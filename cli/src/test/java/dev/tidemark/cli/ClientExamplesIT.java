@@ -52,6 +52,20 @@ class ClientExamplesIT {
                 .contains("Found Listing[title=Oak table, price=70]");
     }
 
+    @Test
+    void highLevelClientCreatesFeedsAndSearchesAnIndex() throws Exception {
+        String maven = Programs.locateOrSkip("mvn");
+        copyExample("high-level-client", "pom.xml", "src/main/java/CatalogFeed.java");
+
+        assertThat(runCommand(maven, "-B", "-q", "compile", "exec:java", "-Dexec.args=" + homeUrl))
+                .contains(
+                        "Alias of [feed-example-1], mappings of [feed-example-1]",
+                        "Statuses: 201 200 201 201",
+                        "Best hit 2 of 2",
+                        "Counted 2 and 2",
+                        "Prices 70 and 60");
+    }
+
     /** The Java example depends on this for its retry, which a run does not always need. */
     @Test
     void javaClientSendsTheWatermarkHeaderAndReportsStatus412() throws Exception {

@@ -57,12 +57,12 @@ public final class GatewayRole implements AutoCloseable {
         routes.addAll(new WriteRoutes(context, home, waiter, workers).listRoutes());
         routes.addAll(new ClusterRoutes(context, home, reader).listRoutes());
         routes.addAll(new MonitoringRoutes(context, workers).listRoutes());
-        routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol).listRoutes());
+        routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol, context.settings()).listRoutes());
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
         routes.addAll(new BackupRoutes(context, homeCalls).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());
         routes.addAll(new SettingsRoutes(homeCalls, RUNTIME_SETTINGS).listRoutes());
-        routes.addAll(new MembershipRoutes(homeCalls, context.settings()).listRoutes());
+        routes.addAll(new MembershipRoutes(homeCalls).listRoutes());
         verification = new VerifyRoutes(context, home);
         routes.addAll(verification.listRoutes());
         InetSocketAddress address = new InetSocketAddress(

@@ -21,12 +21,25 @@ public record Catalog(long seqNo, History history, Topology topology, List<Index
         return new Catalog(0, History.EMPTY, topology, List.of(), Settings.DEFAULTS);
     }
 
+    /** Returns the index that has {@code name} as its name or as an alias. */
     public Optional<IndexMetadata> findIndex(String name) {
-        return indexes.stream().filter(index -> index.name().equals(name)).findFirst();
+        return indexes.stream()
+                .filter(index -> index.name().equals(name) || index.aliases().contains(name))
+                .findFirst();
     }
 
     public Optional<IndexMetadata> findIndex(long id) {
         return indexes.stream().filter(index -> index.id() == id).findFirst();
+    }
+
+    /** As {@link #getIndex}, but throws status 400 for an alias. */
+    public IndexMetadata getConcreteIndex(String name) {
+        IndexMetadata index = getIndex(name);
+        if (!index.name().equals(name)) {
+            throw ApiException.illegalArgument(
+                    "[" + name + "] is an alias; name its index [" + index.name() + "] instead");
+        }
+        return index;
     }
 
     /** Returns the index, or throws the API's 404. */

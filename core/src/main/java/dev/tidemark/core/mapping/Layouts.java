@@ -6,9 +6,9 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -20,6 +20,13 @@ public final class Layouts {
     private static final int MAX_SHARD_COUNT = 1024;
     private static final int MAX_REPLICA_COUNT = 1024;
     private static final int MAX_SETTING_DEPTH = 5;
+
+    /** OpenSearch's settings that cannot change an answer. They are accepted, and not stored. */
+    private static final Pattern IGNORED_SETTINGS = Pattern.compile(
+            "refresh_interval|codec|number_of_routing_shards|priority"
+                    + "|max_(ngram_diff|shingle_diff|result_window)|mapping\\.\\w+\\.limit|write\\.wait_for_active_shards"
+                    + "|(translog|merge|store|unassigned|soft_deletes|search\\.idle)\\..+|(queries|requests)\\.cache\\.enabled?"
+                    + "|(search|indexing)\\.slowlog\\..+|uuid|creation_date|provided_name|version\\.created|replication\\.type");
 
     private Layouts() {}
 
@@ -42,7 +49,7 @@ public final class Layouts {
         int shardCount = reader.getInt(
                 "number_of_shards", clusterSettings.get(CoreSettings.DEFAULT_SHARD_COUNT), 1, MAX_SHARD_COUNT);
         int replicaCount = readReplicaCount(reader, clusterSettings);
-        boolean allowRecreate = reader.getBoolean("allow_recreate", false);
+        boolean allowRecreate = DeletedIdPolicy.readPolicy(reader).explicitRecreate();
         reader.findNode("sort");
         reader.findNode("analysis");
         reader.rejectUnreadKeys();
@@ -64,26 +71,32 @@ public final class Layouts {
         return layout;
     }
 
-    /** Parses the body of {@code PUT /{index}/_settings}. A null {@code number_of_replicas} selects the default. */
-    public static int parseReplicaCount(ObjectNode body, Settings clusterSettings) {
+    /** Validates the body of {@code PUT /{index}/_settings}, and returns the changes for {@link #updateSettings}. */
+    public static String parseSettingChanges(ObjectNode body, Settings clusterSettings) {
         JsonNode root = body.size() == 1 && body.path("settings").isObject() ? body.path("settings") : body;
         ObjectNode changes = Json.MAPPER.createObjectNode();
         root.properties().forEach(entry -> expandSetting(entry.getKey(), entry.getValue(), changes));
-        if (!List.copyOf(changes.propertyNames()).equals(List.of("number_of_replicas"))) {
-            throw ApiException.illegalArgument("expected only the setting [index.number_of_replicas], got "
-                    + changes.propertyNames() + "; other settings change only by a rebuild: POST /{index}/_rebuild");
+        JsonObjectReader reader = new JsonObjectReader(changes, "index settings", "illegal_argument_exception");
+        if (changes.has("number_of_replicas")) {
+            changes.put("number_of_replicas", Integer.toString(readReplicaCount(reader, clusterSettings)));
         }
-        return readReplicaCount(
-                new JsonObjectReader(changes, "index settings", "illegal_argument_exception"), clusterSettings);
+        DeletedIdPolicy.readPolicy(reader);
+        if (root.isEmpty() || !reader.listUnreadKeys().isEmpty()) {
+            throw ApiException.illegalArgument("expected [index.number_of_replicas], [index.allow_recreate] or "
+                    + "[index.skip_writes_to_deleted], got " + reader.listUnreadKeys()
+                    + "; other settings change only by a rebuild: POST /{index}/_rebuild");
+        }
+        return changes.toString();
     }
 
-    public static Layout setReplicaCount(Layout layout, int replicaCount) {
-        ObjectNode settings =
-                parseObject(layout.settingsJson()).put("number_of_replicas", Integer.toString(replicaCount));
+    public static Layout updateSettings(Layout layout, String changesJson) {
+        ObjectNode settings = parseObject(layout.settingsJson());
+        mergeSettings(settings, parseObject(changesJson), "");
+        JsonObjectReader reader = new JsonObjectReader(settings, "index settings", "settings_exception");
         return new Layout(
                 layout.shardCount(),
-                replicaCount,
-                layout.allowRecreate(),
+                reader.getInt("number_of_replicas", layout.replicaCount(), 0, MAX_REPLICA_COUNT),
+                DeletedIdPolicy.readPolicy(reader).explicitRecreate(),
                 settings.toString(),
                 layout.mappingsJson(),
                 layout.indexingVersion());
@@ -114,7 +127,11 @@ public final class Layouts {
             value.properties().forEach(entry -> expandSetting(key + "." + entry.getKey(), entry.getValue(), root));
             return;
         }
-        String[] path = key.replaceFirst("^index\\.", "").split("\\.", MAX_SETTING_DEPTH);
+        String name = key.replaceFirst("^index\\.", "");
+        if (IGNORED_SETTINGS.matcher(name).matches()) {
+            return;
+        }
+        String[] path = name.split("\\.", MAX_SETTING_DEPTH);
         ObjectNode parent = root;
         for (int i = 0; i < path.length; i++) {
             JsonNode existing = parent.get(path[i]);

@@ -145,6 +145,10 @@ final class MappingParser {
             throw reader.createError(String.valueOf(e.getMessage()));
         }
         reader.listProperties("meta");
+        reader.getBoolean("eager_global_ordinals", false);
+        reader.getChoice("similarity", "bm25");
+        // Term vectors serve only highlighting, which analyzes the source instead.
+        reader.findString("term_vector");
         if (reader.getBoolean("store", false)) {
             throw reader.createError("does not support [store]: values are returned from _source");
         }

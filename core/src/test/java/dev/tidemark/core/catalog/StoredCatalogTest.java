@@ -27,7 +27,7 @@ class StoredCatalogTest {
     void keepsTheIndexingVersionOfItsGenerations() {
         assertThat(file.readValue().orElseThrow().indexes().getFirst().generations())
                 .extracting(generation ->
-                        Layouts.setReplicaCount(generation.layout(), 2).indexingVersion())
+                        Layouts.updateSettings(generation.layout(), "{}").indexingVersion())
                 .containsExactly(1, 1);
     }
 

@@ -66,7 +66,7 @@ class LayoutsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'aliases': {}} | aliases
-            {'settings': {'refresh_interval': '1s'}} | refresh_interval
+            {'settings': {'default_pipeline': 'a'}} | default_pipeline
             {'settings': {'number_of_shards': 0}} | number_of_shards
             {'settings': {'number_of_shards': 1, 'index.number_of_shards': 2}} | number_of_shards
             {'settings': {'sort.field': 'absent'}} | absent

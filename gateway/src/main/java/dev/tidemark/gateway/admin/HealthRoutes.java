@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.admin;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.NodeSpec;
@@ -30,7 +31,8 @@ public final class HealthRoutes {
     private static final long MAX_GREEN_LAG_MS = 3_000;
 
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
-    private static final Set<String> PARAMETERS = Set.of("wait_for_status", "timeout");
+    private static final Set<String> PARAMETERS =
+            Route.addParameters(HomeCalls.TIMEOUT_PARAMETERS, "wait_for_status", "level");
     private static final ShardHealth NO_SHARDS = new ShardHealth(0, 0, 0, 0, 0);
 
     private enum Status {
@@ -71,6 +73,9 @@ public final class HealthRoutes {
 
     private CompletableFuture<RestResponse> getHealth(RestRequest request) {
         String indexName = request.findIndexName();
+        if (!request.getParameters().getOrDefault("level", "cluster").equals("cluster")) {
+            throw ApiException.illegalArgument("parameter [level] supports only the value [cluster]");
+        }
         Status expected = request.getParameter("wait_for_status", Status::parse, Status.RED);
         return request.cancelOnDisconnect(waiter.pollUntil(
                         () -> assessRegion(indexName),

@@ -7,6 +7,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
@@ -21,22 +22,39 @@ import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.DeleteIndexRequest;
 import dev.tidemark.home.api.RefreshRequest;
+import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that create, describe, refresh and delete indexes. */
 public final class IndexRoutes {
+    /** They select among several indexes or set how long the cluster state is awaited, so they have no effect. */
+    private static final Set<String> IGNORED_PARAMETERS = Route.addParameters(
+            TIMEOUT_PARAMETERS, "expand_wildcards", "allow_no_indices", "ignore_throttled", "local");
+
+    /** Clients send them with their default value, false, which is the only one supported. */
+    private static final List<String> DISABLED_PARAMETERS =
+            List.of("ignore_unavailable", "flat_settings", "include_defaults");
+
+    /** Describes the indexes that a request names, as {@code region} serves them. */
+    interface CatalogRenderer {
+        RestResponse renderIndexes(RestRequest request, String region, List<IndexMetadata> indexes);
+    }
+
     private final HomeCalls home;
     private final RegionReader reader;
     private final RegionWaiter waiter;
     private final ReadProtocol protocol;
+    private final Settings settings;
 
-    public IndexRoutes(HomeCalls home, RegionReader reader, RegionWaiter waiter, ReadProtocol protocol) {
+    public IndexRoutes(
+            HomeCalls home, RegionReader reader, RegionWaiter waiter, ReadProtocol protocol, Settings settings) {
+        this.settings = settings;
         this.home = home;
         this.reader = reader;
         this.waiter = waiter;
@@ -44,33 +62,45 @@ public final class IndexRoutes {
     }
 
     public List<Route> listRoutes() {
-        BiConsumer<ObjectNode, Layout> mappings =
-                (body, layout) -> body.set("mappings", Layouts.renderMappings(layout));
-        BiConsumer<ObjectNode, Layout> settings =
-                (body, layout) -> body.set("settings", Layouts.renderSettings(layout));
-        BiConsumer<ObjectNode, Layout> aliases = (body, _) -> body.putObject("aliases");
-        return List.of(
-                Route.of("PUT /{index}", Access.ADMIN, TIMEOUT_PARAMETERS, this::createIndex)
+        List<Route> routes = new ArrayList<>(new AliasRoutes(home, this).listRoutes());
+        routes.addAll(List.of(
+                Route.of(
+                                "PUT /{index}",
+                                Access.ADMIN,
+                                Route.addParameters(TIMEOUT_PARAMETERS, "wait_for_active_shards"),
+                                this::createIndex)
                         .withBody(),
                 Route.of(
                         "DELETE /{index}",
                         Access.ADMIN,
-                        Route.addParameters(TIMEOUT_PARAMETERS, "ignore_unavailable"),
+                        Route.addParameters(IGNORED_PARAMETERS, "ignore_unavailable"),
                         this::deleteIndex),
-                createDescribeRoute(
-                        "GET|HEAD /{index}", aliases.andThen(mappings).andThen(settings)),
-                createDescribeRoute("GET /{index}/_mapping", mappings),
-                createDescribeRoute("GET /{index}/_settings", settings),
-                createDescribeRoute("GET /_all", aliases.andThen(mappings).andThen(settings)),
-                createDescribeRoute("GET /_mapping", mappings),
-                createDescribeRoute("GET /_settings", settings),
-                createDescribeRoute("GET /_all/_mapping", mappings),
-                createDescribeRoute("GET /_all/_settings", settings),
-                Route.of("PUT|POST /{index}/_mapping", Access.ADMIN, TIMEOUT_PARAMETERS, IndexRoutes::refuseChange)
+                createDescribeRoute("GET|HEAD /{index}", "aliases", "mappings", "settings"),
+                createDescribeRoute("GET /_all", "aliases", "mappings", "settings"),
+                createRoute("PUT /{index}/_settings", Access.ADMIN, Set.of(), this::updateSettings)
                         .withBody(),
-                Route.of("POST|GET /{index}/_refresh", Access.READ, Set.of("timeout"), this::refreshIndexes),
-                Route.of("POST|GET /_all/_refresh", Access.READ, Set.of("timeout"), this::refreshIndexes),
-                Route.of("POST|GET /_refresh", Access.READ, Set.of("timeout"), this::refreshIndexes));
+                Route.of("PUT|POST /{index}/_mapping", Access.ADMIN, TIMEOUT_PARAMETERS, IndexRoutes::refuseChange)
+                        .withBody()));
+        for (String prefix : List.of("/{index}/", "/_all/", "/")) {
+            routes.add(createDescribeRoute("GET " + prefix + "_mapping", "mappings"));
+            routes.add(createDescribeRoute("GET " + prefix + "_settings", "settings"));
+            routes.add(createRoute("POST|GET " + prefix + "_refresh", Access.READ, Set.of(), this::refreshIndexes));
+        }
+        return routes;
+    }
+
+    private static Route createRoute(String signature, Access access, Set<String> parameters, Route.Handler handler) {
+        Set<String> accepted = new HashSet<>(parameters);
+        accepted.addAll(IGNORED_PARAMETERS);
+        accepted.addAll(DISABLED_PARAMETERS);
+        return Route.of(signature, access, accepted, request -> {
+            for (String name : DISABLED_PARAMETERS) {
+                if (request.getBoolean(name, false)) {
+                    throw ApiException.illegalArgument("parameter [" + name + "] supports only the value [false]");
+                }
+            }
+            return handler.handleRequest(request);
+        });
     }
 
     private static CompletableFuture<RestResponse> refuseChange(RestRequest request) {
@@ -94,6 +124,15 @@ public final class IndexRoutes {
                                 .put("index", indexName)));
     }
 
+    private CompletableFuture<RestResponse> updateSettings(RestRequest request) {
+        return home.callIdempotent(
+                        request,
+                        new UpdateIndexSettingsRequest(
+                                request.getIndexName(),
+                                Layouts.parseSettingChanges(request.parseBodyObject(), settings)))
+                .thenApply(_ -> RestResponse.ofAcknowledgement());
+    }
+
     private CompletableFuture<RestResponse> deleteIndex(RestRequest request) {
         Duration timeout = home.getTimeout(request);
         boolean ignoreUnavailable = request.getBoolean("ignore_unavailable", false);
@@ -110,40 +149,48 @@ public final class IndexRoutes {
     }
 
     /** Returns whether this region's read point reached the catalog within {@code timeout}. */
-    private CompletableFuture<Boolean> awaitCatalog(RestRequest request, CatalogResponse change, Duration timeout) {
+    CompletableFuture<Boolean> awaitCatalog(RestRequest request, CatalogResponse change, Duration timeout) {
         return request.cancelOnDisconnect(waiter.awaitWatermark(
                         change.tickSeqNo(), change.catalog().history().getLastEpochId(), timeout))
                 .handle((_, failure) -> failure == null);
     }
 
-    /** Describes the generation that answers in this region, so it also works while home is unreachable. */
-    private Route createDescribeRoute(String signature, BiConsumer<ObjectNode, Layout> renderer) {
-        return Route.of(signature, Access.READ, FRESHNESS_PARAMETERS, request -> {
+    private Route createDescribeRoute(String signature, String... sections) {
+        return createCatalogRoute(signature, (_, region, indexes) -> {
+            ObjectNode body = Json.MAPPER.createObjectNode();
+            for (IndexMetadata index : indexes) {
+                Layout layout = index.getActiveGeneration(region).layout();
+                ObjectNode description = body.putObject(index.name());
+                index.aliases().forEach(description.putObject("aliases")::putObject);
+                description
+                        .set("mappings", Layouts.renderMappings(layout))
+                        .set("settings", Layouts.renderSettings(layout))
+                        .retain(sections);
+            }
+            return RestResponse.ofJson(200, body);
+        });
+    }
+
+    /** Reads the catalog at this region's read point, so it also works while home is unreachable. */
+    Route createCatalogRoute(String signature, CatalogRenderer renderer) {
+        return createRoute(signature, Access.READ, FRESHNESS_PARAMETERS, request -> {
             String indexName = request.findIndexName();
             return request.cancelOnDisconnect(reader.read(
                             protocol.parseDemand(request),
                             session -> CompletableFuture.completedFuture(
                                     RegionWaiter.selectIndexes(session.getCatalog(), indexName))))
-                    .thenApply(result -> describeIndexes(result, indexName, renderer));
+                    .thenApply(result -> describeIndexes(result, request, renderer));
         });
     }
 
     private static RestResponse describeIndexes(
-            ReadResult<List<IndexMetadata>> result,
-            @Nullable String indexName,
-            BiConsumer<ObjectNode, Layout> renderer) {
+            ReadResult<List<IndexMetadata>> result, RestRequest request, CatalogRenderer renderer) {
+        String indexName = request.findIndexName();
         ReadPoint point = result.point();
         RestResponse response = switch (result) {
             case ReadResult.Failure<List<IndexMetadata>> failure -> RestResponse.ofError(failure.error());
-            case ReadResult.Success<List<IndexMetadata>> success -> {
-                ObjectNode body = Json.MAPPER.createObjectNode();
-                for (IndexMetadata index : success.value()) {
-                    renderer.accept(
-                            body.putObject(index.name()),
-                            index.getActiveGeneration(point.region()).layout());
-                }
-                yield RestResponse.ofJson(200, body);
-            }
+            case ReadResult.Success<List<IndexMetadata>> success ->
+                renderer.renderIndexes(request, point.region(), success.value());
         };
         int generation = point.catalog()
                 .findIndex(indexName == null ? "" : indexName)

@@ -7,8 +7,6 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
-import dev.tidemark.core.config.Settings;
-import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
@@ -21,7 +19,6 @@ import dev.tidemark.home.api.GetNodesRequest.NodeList;
 import dev.tidemark.home.api.GetNodesRequest.NodeStatus;
 import dev.tidemark.home.api.RemoveNodeRequest;
 import dev.tidemark.home.api.RemoveRegionRequest;
-import dev.tidemark.home.api.SetReplicaCountRequest;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +26,7 @@ import java.util.function.Function;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that change the nodes, the regions and the replica counts of a running cluster. */
-public record MembershipRoutes(HomeCalls home, Settings settings) {
+public record MembershipRoutes(HomeCalls home) {
     private static final int MAX_NODE_LIST_BYTES = 1 << 20;
 
     public List<Route> listRoutes() {
@@ -52,14 +49,7 @@ public record MembershipRoutes(HomeCalls home, Settings settings) {
                 createChangeRoute(
                         "DELETE /_cluster/regions/{region}",
                         false,
-                        request -> new RemoveRegionRequest(request.getPathVariable("{region}"))),
-                createChangeRoute(
-                                "PUT /{index}/_settings",
-                                true,
-                                request -> new SetReplicaCountRequest(
-                                        request.getIndexName(),
-                                        Layouts.parseReplicaCount(request.parseBodyObject(), settings)))
-                        .withBody());
+                        request -> new RemoveRegionRequest(request.getPathVariable("{region}"))));
     }
 
     private Route createChangeRoute(

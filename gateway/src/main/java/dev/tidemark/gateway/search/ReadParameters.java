@@ -64,8 +64,29 @@ final class ReadParameters {
         reader.getChoice("search_type", "query_then_fetch");
         reader.getChoice("ignore_unavailable", "false");
         for (String key : List.of(
-                "allow_partial_search_results", "allow_no_indices", "request_cache", "ccs_minimize_roundtrips")) {
+                "allow_partial_search_results",
+                "allow_no_indices",
+                "request_cache",
+                "ccs_minimize_roundtrips",
+                "ignore_throttled")) {
             getFlag(key);
+        }
+        for (String key : List.of(
+                "max_concurrent_shard_requests",
+                "max_concurrent_searches",
+                "batched_reduce_size",
+                "pre_filter_shard_size")) {
+            reader.getInt(key, 1, 1, Integer.MAX_VALUE);
+        }
+        reader.listStrings("expand_wildcards");
+        readPreference();
+    }
+
+    /** All replicas give the same answer, so a preference among them has no effect. A restriction would have one. */
+    void readPreference() {
+        String preference = reader.getString("preference", "");
+        if (preference.startsWith("_shards") || preference.startsWith("_only")) {
+            throw reader.createError("does not support the [preference] [" + preference + "]");
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -111,6 +112,7 @@ final class ReadRequests {
         SourceFilter filter = Objects.requireNonNullElse(parameters.findSourceFilter(), SourceFilter.ALL);
         parameters.reader.getChoice("realtime", "false");
         parameters.reader.getChoice("refresh", "false");
+        parameters.readPreference();
         parameters.reader.rejectUnreadKeys();
         return filter;
     }
@@ -127,6 +129,12 @@ final class ReadRequests {
                     indexName == null ? defaultIndex : indexName,
                     document.findString("_id"),
                     SourceFilter.parseFilter(document, defaultFilter)));
+            // The high-level REST client sends these defaults; -3 stands for any version.
+            document.getChoice("version", "-3");
+            document.getChoice("version_type", "internal");
+            Stream.of("routing", "stored_fields")
+                    .filter(key -> json.path(key).isNull())
+                    .forEach(document::findNode);
             document.rejectUnreadKeys();
         }
         body.listStrings("ids").forEach(id -> items.add(createItem(defaultIndex, id, defaultFilter)));

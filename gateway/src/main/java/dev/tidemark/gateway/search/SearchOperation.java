@@ -48,6 +48,7 @@ final class SearchOperation {
     private final AtomicLong responseByteCount;
     private final SearchDefinition definition;
     private final List<ShardId> shards;
+    private final String concreteIndexName;
 
     /** {@code responseByteCount} is shared by the searches of one response, and is bounded by the fetch limit. */
     SearchOperation(
@@ -62,6 +63,7 @@ final class SearchOperation {
         definition = SearchDefinition.parseSearch(
                 search.body(), Schema.of(generation.layout()), limits, task.getNowMillis());
         shards = index.listShards(generation);
+        concreteIndexName = index.name();
         definition.checkQueries(search.json().length, Schema.of(generation.layout()), limits, task.getNowMillis());
         long limit = definition.hitCountLimit();
         if (search.totalAsInteger()
@@ -83,7 +85,7 @@ final class SearchOperation {
                         nodeShards -> new ShardSearchRequest(
                                 task.getId(),
                                 session.getWatermark(),
-                                search.indexName(),
+                                concreteIndexName,
                                 nodeShards,
                                 search.json(),
                                 task.getNowMillis(),

@@ -22,7 +22,7 @@ import java.util.concurrent.Executor;
 
 /** The endpoints that write documents. */
 public final class WriteRoutes {
-    private static final Set<String> REQUEST_PARAMETERS = Set.of("refresh", "timeout");
+    private static final Set<String> REQUEST_PARAMETERS = Set.of("refresh", "timeout", "wait_for_active_shards");
     private static final Set<String> CONDITION_PARAMETERS =
             Set.of("version", "version_type", "if_seq_no", "if_primary_term");
 
@@ -62,7 +62,7 @@ public final class WriteRoutes {
 
     private Route createSingleRoute(String signature, WriteOperation.Type type, String... extraOptions) {
         Set<String> options = Route.addParameters(CONDITION_PARAMETERS, extraOptions);
-        Set<String> parameters = Route.addParameters(options, "refresh", "timeout");
+        Set<String> parameters = Route.addParameters(options, REQUEST_PARAMETERS.toArray(String[]::new));
         Route route = Route.of(signature, WRITE, parameters, request -> executeSingleWrite(request, type, options));
         return type == WriteOperation.Type.DELETE ? route : route.withBody();
     }

@@ -36,11 +36,15 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                 : replicaCountsByRegion;
     }
 
-    public Catalog createIndex(String name, Layout layout) {
+    public void checkNewIndexName(String name) {
         IndexNames.checkName(name);
         if (catalog.findIndex(name).isPresent()) {
             throw new ApiException(400, "resource_already_exists_exception", "index [" + name + "] already exists");
         }
+    }
+
+    public Catalog createIndex(String name, Layout layout) {
+        checkNewIndexName(name);
         Map<String, Integer> activeGenerations = new LinkedHashMap<>();
         catalog.topology().listRegions().forEach(region -> activeGenerations.put(region, 1));
         Generation generation = createGeneration(1, layout, Generation.Source.HOME);
@@ -48,7 +52,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     }
 
     public Catalog deleteIndex(String name) {
-        return replaceIndexes(streamOtherIndexes(catalog.getIndex(name).id()));
+        return replaceIndexes(streamOtherIndexes(catalog.getConcreteIndex(name).id()));
     }
 
     public Catalog updateSettings(Map<String, String> values, List<String> removedKeys) {
@@ -81,7 +85,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         int number = (index.rebuild() == null ? targetNumber : index.rebuild().generation()) + 1;
         List<Generation> generations = new ArrayList<>(index.generations());
         // The generation that it replaces must not count as load, or the cutover would be followed by moves.
-        generations.add(new CatalogEditor(deleteIndex(name), seqNo, replicaCountsByRegion)
+        generations.add(new CatalogEditor(deleteIndex(index.name()), seqNo, replicaCountsByRegion)
                 .createGeneration(number, layout, options.source()));
         List<String> heldRegions = listBuildingRegions(index).stream()
                 .filter(region -> !getRebuild(index).allowsCutover(region))
@@ -151,7 +155,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                     .orElseThrow()
                     .layout();
             Generation generation = createGeneration(number, layout, Generation.Source.HOME);
-            return new IndexMetadata(index.id(), index.name(), List.of(generation), activeGenerations, null);
+            return index.withGenerations(List.of(generation), activeGenerations, null);
         }));
     }
 
@@ -212,7 +216,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                 .filter(generation -> activeGenerations.containsValue(generation.number())
                         || (generation.number() == rebuild.generation() && rebuild.state() == Rebuild.State.STARTED))
                 .toList();
-        return putIndex(new IndexMetadata(index.id(), index.name(), generationsInUse, activeGenerations, rebuild));
+        return putIndex(index.withGenerations(generationsInUse, activeGenerations, rebuild));
     }
 
     private Catalog putIndex(IndexMetadata index) {

@@ -117,13 +117,13 @@ public final class MembershipEditor {
     }
 
     /** Changes the layouts only. {@link ShardBalancer} then adds or drops the copies. */
-    public Catalog setReplicaCount(String indexName, int replicaCount) {
+    public Catalog updateIndexSettings(String indexName, String changesJson) {
         long indexId = catalog.getIndex(indexName).id();
         return mapGenerations((index, generation) -> index.id() == indexId
                 ? new Generation(
                         generation.number(),
                         generation.beginSeqNo(),
-                        Layouts.setReplicaCount(generation.layout(), replicaCount),
+                        Layouts.updateSettings(generation.layout(), changesJson),
                         generation.source(),
                         generation.placement())
                 : generation);
@@ -178,9 +178,7 @@ public final class MembershipEditor {
         return createCatalog(
                 topology,
                 catalog.indexes().stream()
-                        .map(index -> new IndexMetadata(
-                                index.id(),
-                                index.name(),
+                        .map(index -> index.withGenerations(
                                 index.generations().stream()
                                         .map(generation -> change.apply(index, generation))
                                         .toList(),
@@ -219,8 +217,7 @@ public final class MembershipEditor {
                         ShardPlacement.placeShards(base, generation.layout(), editor.resolveReplicaCounts())
                                 .getOrDefault(region, List.of())))
                 .toList();
-        IndexMetadata placed =
-                new IndexMetadata(index.id(), index.name(), generations, activeGenerations, index.rebuild());
+        IndexMetadata placed = index.withGenerations(generations, activeGenerations, index.rebuild());
         return createCatalog(
                 base.topology(),
                 base.indexes().stream()
@@ -245,7 +242,7 @@ public final class MembershipEditor {
         if (rebuild != null) {
             rebuild = rebuild.allowCutover(List.copyOf(activeGenerations.keySet()), _ -> false);
         }
-        return new IndexMetadata(index.id(), index.name(), generations, activeGenerations, rebuild);
+        return index.withGenerations(generations, activeGenerations, rebuild);
     }
 
     private Topology removeNodes(Predicate<NodeSpec> removed, Map<String, VotingSet> votingSets) {

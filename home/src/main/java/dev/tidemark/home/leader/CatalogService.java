@@ -9,6 +9,8 @@ import dev.tidemark.home.HomeSettings;
 import dev.tidemark.home.api.BeginRebuildRequest;
 import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.home.api.UpdateAliasesRequest;
+import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.RebuildOptions;
 import dev.tidemark.home.sequencer.LeaderTerm;
@@ -49,9 +51,22 @@ final class CatalogService {
     }
 
     CompletableFuture<CatalogResponse> createIndex(CreateIndexRequest request) {
-        return parseOnWorker(() -> Layouts.parseLayout(parseBody(request.body()), null, term.settings()))
-                .thenCompose(
-                        layout -> changeCatalog(editor -> checkSize(editor.createIndex(request.indexName(), layout))));
+        record Definition(List<UpdateAliasesRequest.Action> aliases, Layout layout) {}
+        String name = request.indexName();
+        try {
+            // A feed that creates its index at each start tolerates only this error, whatever its definition.
+            createEditor().checkNewIndexName(name);
+        } catch (ApiException e) {
+            return failWhenConfirmed(e);
+        }
+        return parseOnWorker(() -> {
+                    ObjectNode body = parseBody(request.body());
+                    return new Definition(
+                            UpdateAliasesRequest.extractAliases(name, body),
+                            Layouts.parseLayout(body, null, term.settings()));
+                })
+                .thenCompose(definition -> changeCatalog(editor -> checkSize(AliasEditor.applyActions(
+                        editor.createIndex(name, definition.layout()), editor.seqNo(), definition.aliases()))));
     }
 
     CompletableFuture<CatalogResponse> beginRebuild(BeginRebuildRequest request) {

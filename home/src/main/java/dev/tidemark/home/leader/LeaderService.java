@@ -22,9 +22,11 @@ import dev.tidemark.home.api.RefreshRequest;
 import dev.tidemark.home.api.RemoveNodeRequest;
 import dev.tidemark.home.api.RemoveRegionRequest;
 import dev.tidemark.home.api.ReseedRequest;
-import dev.tidemark.home.api.SetReplicaCountRequest;
+import dev.tidemark.home.api.UpdateAliasesRequest;
+import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import dev.tidemark.home.api.UpdateSettingsRequest;
 import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.MembershipEditor;
 import dev.tidemark.home.flow.CommitTimeline;
@@ -142,8 +144,11 @@ public final class LeaderService {
         registerHandler(RemoveNodeRequest.class, (current, request) -> current.removeNode(request.node()));
         registerMembershipChange(RemoveRegionRequest.class, (editor, request) -> editor.removeRegion(request.region()));
         registerMembershipChange(
-                SetReplicaCountRequest.class,
-                (editor, request) -> editor.setReplicaCount(request.indexName(), request.replicaCount()));
+                UpdateIndexSettingsRequest.class,
+                (editor, request) -> editor.updateIndexSettings(request.indexName(), request.changesJson()));
+        registerChange(
+                UpdateAliasesRequest.class,
+                (editor, request) -> AliasEditor.applyActions(editor.catalog(), editor.seqNo(), request.actions()));
     }
 
     private <Q extends Request<CatalogResponse>> void registerMembershipChange(

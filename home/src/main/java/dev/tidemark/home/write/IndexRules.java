@@ -5,13 +5,14 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.DeletedIdPolicy;
 import dev.tidemark.core.mapping.Schema;
 import java.util.List;
 
 /** What one index accepts under one catalog. Immutable. */
 final class IndexRules {
     private final long indexId;
-    private final boolean recreateAllowed;
+    private final DeletedIdPolicy deletedIdPolicy;
     private final List<Schema> schemas;
     private final long newestGenerationSeqNo;
     private final long maxDocumentBytes;
@@ -22,8 +23,8 @@ final class IndexRules {
         // A rebuild that no region has switched to may still be aborted, so its setting does not apply yet.
         int newestActiveNumber = index.activeGenerations().values().stream()
                 .reduce(index.generations().getFirst().number(), Math::max);
-        recreateAllowed =
-                index.findGeneration(newestActiveNumber).orElseThrow().layout().allowRecreate();
+        deletedIdPolicy = DeletedIdPolicy.of(
+                index.findGeneration(newestActiveNumber).orElseThrow().layout());
         schemas = index.generations().stream()
                 .map(generation -> Schema.of(generation.layout()))
                 .distinct()
@@ -40,8 +41,8 @@ final class IndexRules {
         return indexId;
     }
 
-    boolean isRecreateAllowed() {
-        return recreateAllowed;
+    DeletedIdPolicy getDeletedIdPolicy() {
+        return deletedIdPolicy;
     }
 
     /** Throws status 400 unless {@code source} is within the limits, and every generation in use can index it. */

@@ -1,6 +1,7 @@
 package dev.tidemark.home.write;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.mapping.DeletedIdPolicy;
 import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.api.WriteCondition.VersionType;
 import dev.tidemark.home.api.WriteOperation;
@@ -91,10 +92,10 @@ public final class ParsedWrite {
 
     private Resolution resolvePut(DocumentState current) {
         long version = computeVersion(current);
-        if (current.kind() == Kind.DELETED
-                && !(index.isRecreateAllowed()
-                        && (operation.type() == WriteOperation.Type.CREATE || condition.version() != null))) {
-            throw createDeletedFailure(current);
+        DeletedIdPolicy policy = index.getDeletedIdPolicy();
+        boolean explicit = operation.type() == WriteOperation.Type.CREATE || condition.version() != null;
+        if (current.kind() == Kind.DELETED && !(explicit ? policy.explicitRecreate() : policy.implicitRecreate())) {
+            return resolveFinalDelete(current);
         }
         if (current.kind() == Kind.LIVE && operation.type() == WriteOperation.Type.CREATE) {
             throw createConflict("document already exists (current version [" + current.version() + "])");
@@ -107,10 +108,13 @@ public final class ParsedWrite {
     private Resolution resolveUpdate(UpdateBody body, DocumentState current) {
         if (current.kind() != Kind.LIVE) {
             if (body.upsert() == null) {
+                if (current.kind() == Kind.DELETED && skipsDeletedId()) {
+                    return resolveFinalDelete(current);
+                }
                 throw new ApiException(404, "document_missing_exception", "[" + key.id() + "]: document missing");
             }
-            if (current.kind() == Kind.DELETED) {
-                throw createDeletedFailure(current);
+            if (current.kind() == Kind.DELETED && !index.getDeletedIdPolicy().implicitRecreate()) {
+                return resolveFinalDelete(current);
             }
             index.validateSource(key.id(), body.upsert());
             return new Resolution.Changed(key, Outcome.CREATED, computeVersion(current), body.upsert());
@@ -167,13 +171,22 @@ public final class ParsedWrite {
                 409, "version_conflict_engine_exception", "[" + key.id() + "]: version conflict, " + reason);
     }
 
-    private ApiException createDeletedFailure(DocumentState tombstone) {
-        return new ApiException(
+    /** A write with {@code if_seq_no} is never skipped, because its success would mean that the condition held. */
+    private boolean skipsDeletedId() {
+        return index.getDeletedIdPolicy().skipWrites() && condition.ifSeqNo() == null;
+    }
+
+    private Resolution resolveFinalDelete(DocumentState tombstone) {
+        if (skipsDeletedId()) {
+            return new Resolution.Unchanged(
+                    new WriteResult(Outcome.NOOP, tombstone.version(), tombstone.seqNo(), null));
+        }
+        throw new ApiException(
                 410,
                 "document_deleted_exception",
                 "[" + key.id() + "]: the document was deleted at version [" + tombstone.version() + "]; "
-                        + (index.isRecreateAllowed()
-                                ? "only a create or a higher external version starts the id again"
+                        + (index.getDeletedIdPolicy().explicitRecreate()
+                                ? "only a create or a higher external version starts the id again, unless [allow_recreate] is [always]"
                                 : "a delete is final unless the index has the setting [allow_recreate]"));
     }
 }

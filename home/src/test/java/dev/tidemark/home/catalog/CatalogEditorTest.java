@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.home.api.UpdateAliasesRequest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,39 @@ class CatalogEditorTest {
         assertThat(recreated.getIndex("items").id())
                 .isEqualTo(recreated.seqNo())
                 .isGreaterThan(created.seqNo());
+    }
+
+    @Test
+    void movesAnAliasAtomicallyAndKeepsItThroughOtherChanges() {
+        Catalog first = createEditor(Catalog.createEmpty(TOPOLOGY)).createIndex("a", SINGLE_COPY);
+        Catalog aliased = AliasEditor.applyActions(
+                createEditor(first).createIndex("b", SINGLE_COPY),
+                100,
+                List.of(new UpdateAliasesRequest.Action(true, "a", "live")));
+        UpdateAliasesRequest.Action addition = new UpdateAliasesRequest.Action(true, "b", "live");
+
+        assertThatThrownBy(() -> AliasEditor.applyActions(aliased, 200, List.of(addition)))
+                .hasMessageContaining("already names an index");
+        assertThatThrownBy(() -> createEditor(aliased).createIndex("live", SINGLE_COPY))
+                .hasMessageContaining("already exists");
+        assertThatThrownBy(() -> createEditor(aliased).deleteIndex("live")).hasMessageContaining("is an alias");
+        assertThat(AliasEditor.applyActions(
+                                aliased, 200, List.of(addition, new UpdateAliasesRequest.Action(false, "*", "live")))
+                        .getIndex("live")
+                        .name())
+                .isEqualTo("b");
+        assertThat(List.of(
+                        createEditor(aliased).replaceGenerations(1),
+                        createEditor(aliased)
+                                .beginRebuild(
+                                        "live",
+                                        SINGLE_COPY,
+                                        new RebuildOptions(Generation.Source.HOME, false),
+                                        _ -> true),
+                        new MembershipEditor(createEditor(aliased))
+                                .updateIndexSettings("live", "{\"allow_recreate\":true}")))
+                .allMatch(catalog -> catalog.getIndex("live").name().equals("a"));
+        assertThat(createEditor(aliased).deleteIndex("a").findIndex("live")).isEmpty();
     }
 
     @Test

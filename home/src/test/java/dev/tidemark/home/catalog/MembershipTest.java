@@ -56,7 +56,7 @@ class MembershipTest {
             addNode("new-" + i, "eu", Role.RELAY, Role.INDEX);
         }
         change(editor -> editor.drainNode("eu-1"));
-        change(editor -> editor.setReplicaCount("items", newReplicaCount));
+        change(editor -> editor.updateIndexSettings("items", "{\"number_of_replicas\":" + newReplicaCount + "}"));
 
         reconcileFully();
 
@@ -188,7 +188,7 @@ class MembershipTest {
                         new Layout(6, 1, false, "{}", "{}"),
                         RebuildOptions.extractOptions(Json.MAPPER.createObjectNode()),
                         _ -> true);
-        change(editor -> editor.setReplicaCount("items", 1));
+        change(editor -> editor.updateIndexSettings("items", "{\"number_of_replicas\":1}"));
 
         assertThat(reconcileOnce()).isTrue();
 
@@ -293,9 +293,11 @@ class MembershipTest {
     @Test
     void refusesAChangeThatOverloadsTheIndexNodes() {
         createIndex("items", 6, 0);
-        change(editor -> editor.checkReplicasPerNode(editor.setReplicaCount("items", 1), 4));
+        change(editor ->
+                editor.checkReplicasPerNode(editor.updateIndexSettings("items", "{\"number_of_replicas\":1}"), 4));
 
-        assertThatThrownBy(() -> change(editor -> editor.checkReplicasPerNode(editor.setReplicaCount("items", 2), 4)))
+        assertThatThrownBy(() -> change(editor -> editor.checkReplicasPerNode(
+                        editor.updateIndexSettings("items", "{\"number_of_replicas\":2}"), 4)))
                 .hasMessageContaining("would hold up to 6 replicas");
     }
 

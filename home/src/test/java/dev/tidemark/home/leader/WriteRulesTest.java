@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.api.WriteCondition.VersionType;
 import dev.tidemark.home.api.WriteOperation;
@@ -28,6 +29,12 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 
 class WriteRulesTest {
+    enum AllowRecreate {
+        FALSE,
+        TRUE,
+        ALWAYS
+    }
+
     /** A document of the reference model; a tombstone has no source. */
     private record Document(long version, long seqNo, ObjectNode source) {}
 
@@ -38,10 +45,17 @@ class WriteRulesTest {
         }
     }
 
-    @Property(tries = 60)
-    void matchesReferenceModel(@ForAll long seed, @ForAll boolean allowRecreate) {
+    @Property(tries = 90)
+    void matchesReferenceModel(@ForAll long seed, @ForAll AllowRecreate allowRecreate, @ForAll boolean skipWrites) {
         SimulatedHome home = new SimulatedHome(seed, Map.of());
-        home.createIndex(INDEX_NAME, "{'settings':{'allow_recreate':" + allowRecreate + "}}");
+        String settings =
+                "{\"allow_recreate\":\"" + allowRecreate + "\",\"skip_writes_to_deleted\":" + skipWrites + "}";
+        if (seed % 2 == 0) {
+            home.createIndex(INDEX_NAME, "{'settings':" + settings + "}");
+        } else {
+            home.createIndex(INDEX_NAME, "");
+            home.call(new UpdateIndexSettingsRequest(INDEX_NAME, settings));
+        }
         Random random = new Random(seed);
         Map<String, Document> model = new HashMap<>();
         Map<Long, Document> expectedRecords = new HashMap<>();
@@ -56,6 +70,14 @@ class WriteRulesTest {
                 WriteOperation operation = operations.get(index);
                 WriteResult result = results.get(index);
                 Expected expected = predictResult(operation, model.get(operation.id()), allowRecreate);
+                boolean conditional =
+                        operation.condition() != null && operation.condition().ifSeqNo() != null;
+                boolean refusedAsDeleted = expected.version() == 0
+                        && model.containsKey(operation.id())
+                        && List.of(404, 410).contains(expected.status());
+                if (skipWrites && refusedAsDeleted && !conditional) {
+                    expected = Expected.ofUnsaved(200);
+                }
                 assertThat(result.getHttpStatus())
                         .as("%s: %s", operation, result)
                         .isEqualTo(expected.status());
@@ -111,7 +133,7 @@ class WriteRulesTest {
         };
     }
 
-    private static Expected predictResult(WriteOperation operation, Document current, boolean allowRecreate) {
+    private static Expected predictResult(WriteOperation operation, Document current, AllowRecreate allowRecreate) {
         WriteCondition condition = operation.condition() == null ? WriteCondition.NONE : operation.condition();
         boolean live = current != null && current.source() != null;
         boolean deleted = current != null && !live;
@@ -135,7 +157,9 @@ class WriteRulesTest {
         if (deleted && version <= currentVersion) {
             return Expected.ofUnsaved(409);
         }
-        if (deleted && !(allowRecreate && (create || external))) {
+        if (deleted
+                && allowRecreate != AllowRecreate.ALWAYS
+                && !(allowRecreate == AllowRecreate.TRUE && (create || external))) {
             return Expected.ofUnsaved(410);
         }
         if (versionConflict || seqNoConflict || (create && live)) {

@@ -16,7 +16,7 @@ import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.DeleteIndexRequest;
 import dev.tidemark.home.api.DrainNodeRequest;
 import dev.tidemark.home.api.ReseedRequest;
-import dev.tidemark.home.api.SetReplicaCountRequest;
+import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
@@ -106,7 +106,7 @@ final class Workload {
     }
 
     void setReplicaCount(String name, int replicaCount) {
-        callHome(new SetReplicaCountRequest(name, replicaCount));
+        callHome(new UpdateIndexSettingsRequest(name, "{\"number_of_replicas\":" + replicaCount + "}"));
     }
 
     void drainNode(String node) {

@@ -59,6 +59,8 @@ final class TermsAggregation extends BucketAggregation {
         size = parameters.getInt("size", 10, 1, Integer.MAX_VALUE);
         minNodeSize = parameters.getInt("shard_size", 1, 1, Integer.MAX_VALUE);
         minDocCount = parameters.getInt("min_doc_count", 1, 1, Integer.MAX_VALUE);
+        parameters.getChoice("shard_min_doc_count", "0");
+        parameters.getChoice("show_term_doc_count_error", "false");
         order = BucketOrder.parseOrder(parameters, children, true);
         byCount = order.criteria().getFirst().equals(BucketOrder.COUNT_DESCENDING)
                 && order.criteria().stream().skip(1).allMatch(BucketOrder.KEY_ASCENDING::equals);

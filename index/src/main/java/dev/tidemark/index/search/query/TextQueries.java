@@ -60,7 +60,7 @@ final class TextQueries {
             default -> Mode.WORDS;
         };
         options.crossFields = type.equals("cross_fields");
-        options.slop = type.equals("bool_prefix") ? 0 : parameters.getInt("slop", 0, 0, Integer.MAX_VALUE);
+        options.slop = parameters.getInt("slop", 0, 0, type.equals("bool_prefix") ? 0 : Integer.MAX_VALUE);
         options.tieBreaker = QueryParser.readTieBreaker(
                 parameters, type.equals("most_fields") || type.equals("bool_prefix") ? 1 : 0);
         List<String> patterns = parameters.listStrings("fields");

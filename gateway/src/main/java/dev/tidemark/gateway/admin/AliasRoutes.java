@@ -1,0 +1,118 @@
+package dev.tidemark.gateway.admin;
+
+import static dev.tidemark.gateway.admin.HomeCalls.TIMEOUT_PARAMETERS;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.gateway.http.Access;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.home.api.UpdateAliasesRequest;
+import dev.tidemark.home.api.UpdateAliasesRequest.Action;
+import dev.tidemark.index.search.SourceFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The endpoints that change and list aliases. */
+final class AliasRoutes {
+    private static final String ERROR_TYPE = "illegal_argument_exception";
+
+    private final HomeCalls home;
+    private final IndexRoutes indexes;
+
+    AliasRoutes(HomeCalls home, IndexRoutes indexes) {
+        this.home = home;
+        this.indexes = indexes;
+    }
+
+    List<Route> listRoutes() {
+        List<Route> routes = new ArrayList<>();
+        routes.add(
+                createChangeRoute("POST /_aliases", AliasRoutes::parseActions).withBody());
+        for (String path : List.of("/{index}/_alias/{alias}", "/{index}/_aliases/{alias}")) {
+            routes.add(createChangeRoute(
+                            "PUT|POST " + path,
+                            request -> List.of(Action.parseAddition(
+                                    request.getIndexName(),
+                                    request.getPathVariable("{alias}"),
+                                    new JsonObjectReader(request.parseBodyObject(), "alias", ERROR_TYPE))))
+                    .withBody());
+            routes.add(createChangeRoute(
+                    "DELETE " + path,
+                    request -> List.of(new Action(
+                            false, request.getPathVariable("{index}"), request.getPathVariable("{alias}")))));
+        }
+        for (String path :
+                List.of("/_alias", "/_aliases", "/_alias/{alias}", "/{index}/_alias", "/{index}/_alias/{alias}")) {
+            routes.add(indexes.createCatalogRoute("GET|HEAD " + path, AliasRoutes::describeAliases));
+        }
+        return routes;
+    }
+
+    private Route createChangeRoute(String signature, Function<RestRequest, List<Action>> parser) {
+        return Route.of(
+                signature,
+                Access.ADMIN,
+                TIMEOUT_PARAMETERS,
+                request -> home.callOnce(request, new UpdateAliasesRequest(parser.apply(request)))
+                        .thenCompose(changed -> indexes.awaitCatalog(request, changed, home.getTimeout(request)))
+                        .thenApply(visible -> RestResponse.ofJson(
+                                200, Json.MAPPER.createObjectNode().put("acknowledged", visible))));
+    }
+
+    private static List<Action> parseActions(RestRequest request) {
+        JsonObjectReader body = new JsonObjectReader(request.parseBodyObject(), "aliases", ERROR_TYPE);
+        List<Action> actions = new ArrayList<>();
+        for (JsonNode element : body.listNodes("actions")) {
+            String type = new JsonObjectReader(element, "actions", ERROR_TYPE).getOnlyUnreadKey("action");
+            if (!type.equals("add") && !type.equals("remove")) {
+                throw body.createError("does not support the action [" + type + "]");
+            }
+            JsonObjectReader action = new JsonObjectReader(element.get(type), type, ERROR_TYPE);
+            List<String> indexNames = action.listStrings(element.get(type).has("index") ? "index" : "indices");
+            List<String> aliases = action.listStrings(element.get(type).has("alias") ? "alias" : "aliases");
+            if (indexNames.size() != 1 || aliases.isEmpty()) {
+                throw action.createError("needs one [index] and an [alias]");
+            }
+            for (String alias : aliases) {
+                actions.add(
+                        type.equals("add")
+                                ? Action.parseAddition(indexNames.getFirst(), alias, action)
+                                : new Action(false, indexNames.getFirst(), alias));
+            }
+            action.rejectUnreadKeys();
+        }
+        body.rejectUnreadKeys();
+        if (actions.isEmpty()) {
+            throw body.createError("requires [actions]");
+        }
+        return actions;
+    }
+
+    private static RestResponse describeAliases(
+            RestRequest request, String region, List<IndexMetadata> selectedIndexes) {
+        String pattern = request.findPathVariable("{alias}");
+        ObjectNode body = Json.MAPPER.createObjectNode();
+        for (IndexMetadata index : selectedIndexes) {
+            List<String> aliases = index.aliases().stream()
+                    .filter(alias -> pattern == null
+                            || Stream.of(pattern.split(",", -1))
+                                    .anyMatch(part -> SourceFilter.matchesWildcard(part, alias)))
+                    .toList();
+            if (pattern == null || !aliases.isEmpty()) {
+                aliases.forEach(body.putObject(index.name()).putObject("aliases")::putObject);
+            }
+        }
+        return body.isEmpty() && pattern != null && !pattern.contains("*")
+                ? RestResponse.ofJson(
+                        404,
+                        body.put("error", "alias [" + pattern + "] missing").put("status", 404))
+                : RestResponse.ofJson(200, body);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tidemark.home.catalog;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.home.api.UpdateAliasesRequest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Changes the aliases of a catalog. An alias names one index, and no index has an alias's name. */
+public final class AliasEditor {
+    private static final int MAX_ALIASES_PER_INDEX = 32;
+    private static final int MAX_ACTION_COUNT = 1024;
+
+    private AliasEditor() {}
+
+    /** Returns the catalog at {@code seqNo}, or {@code catalog} itself if nothing changes. */
+    public static Catalog applyActions(Catalog catalog, long seqNo, List<UpdateAliasesRequest.Action> actions) {
+        if (actions.size() > MAX_ACTION_COUNT) {
+            throw ApiException.illegalArgument(
+                    "the request has " + actions.size() + " alias actions; the maximum is " + MAX_ACTION_COUNT);
+        }
+        Map<Long, Set<String>> aliasesByIndexId = new HashMap<>();
+        Function<IndexMetadata, Set<String>> aliases =
+                index -> aliasesByIndexId.computeIfAbsent(index.id(), _ -> new TreeSet<>(index.aliases()));
+        for (UpdateAliasesRequest.Action action : actions) {
+            if (action.addition()) {
+                IndexNames.checkName(action.alias());
+                aliases.apply(catalog.getConcreteIndex(action.indexName())).add(action.alias());
+            } else {
+                Optional<IndexMetadata> index = action.indexName().equals("*")
+                        ? catalog.findIndex(action.alias())
+                        : Optional.of(catalog.getConcreteIndex(action.indexName()));
+                if (index.isEmpty() || !aliases.apply(index.get()).remove(action.alias())) {
+                    throw new ApiException(
+                            404, "aliases_not_found_exception", "aliases [" + action.alias() + "] missing");
+                }
+            }
+        }
+        List<IndexMetadata> indexes = catalog.indexes().stream()
+                .map(index -> index.withAliases(List.copyOf(aliases.apply(index))))
+                .toList();
+        checkAliases(indexes);
+        return indexes.equals(catalog.indexes())
+                ? catalog
+                : new Catalog(seqNo, catalog.history(), catalog.topology(), indexes, catalog.settings());
+    }
+
+    private static void checkAliases(List<IndexMetadata> indexes) {
+        Set<String> names = indexes.stream().map(IndexMetadata::name).collect(Collectors.toCollection(HashSet::new));
+        for (IndexMetadata index : indexes) {
+            if (index.aliases().size() > MAX_ALIASES_PER_INDEX) {
+                throw ApiException.illegalArgument(
+                        "index [" + index.name() + "] would have more than " + MAX_ALIASES_PER_INDEX + " aliases");
+            }
+            for (String alias : index.aliases()) {
+                if (!names.add(alias)) {
+                    throw new ApiException(
+                            400,
+                            "invalid_alias_name_exception",
+                            "[" + alias
+                                    + "] already names an index; to move an alias, remove and add it in one [_aliases] request");
+                }
+            }
+        }
+    }
+}
