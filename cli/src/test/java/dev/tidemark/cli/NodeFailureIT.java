@@ -8,7 +8,12 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +69,39 @@ class NodeFailureIT {
         load.awaitProgress();
         assertThat(cluster.findLeader()).isNotEqualTo(leader);
         processes.startNode(leader, false);
+    }
+
+    /** A write that ran twice would skip a version. */
+    @Test
+    void executesEveryWriteOnceThroughAKilledLeader() throws Exception {
+        String leader = cluster.findLeader();
+        cluster.createIndex("counters", "{}");
+        AtomicBoolean writing = new AtomicBoolean(true);
+        List<Future<?>> writers = new ArrayList<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int i = 0; i < 64; i++) {
+                String path = "/counters/_doc/" + i;
+                writers.add(executor.submit(() -> {
+                    for (long version = 1; writing.get(); version++) {
+                        assertThat(cluster.execute(REMOTE, "PUT", path, "{}")
+                                        .required("_version")
+                                        .asLong())
+                                .isEqualTo(version);
+                    }
+                    return null;
+                }));
+            }
+            try {
+                load.awaitProgress();
+                restartNode(leader, false);
+            } finally {
+                writing.set(false);
+            }
+        }
+        for (Future<?> writer : writers) {
+            writer.get();
+        }
+        cluster.execute(HOME, "DELETE", "/counters", "");
     }
 
     @Test

@@ -26,6 +26,7 @@ import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.home.api.LeaderTimestamp;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
@@ -66,6 +67,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
             Generation.Source.HOME,
             Map.of("eu", List.of(List.of("a", "b"))));
     private static final long EPOCH_ID = 7;
+    private static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(EPOCH_ID, 0, 0);
     private static final Catalog CATALOG = new Catalog(
             1,
             History.EMPTY.appendEpoch(EPOCH_ID, 1),
@@ -85,7 +87,7 @@ class GatewayRoleTest implements HomeClient, RegionReader {
                             .map(operation -> new WriteResult(
                                     WriteResult.Outcome.CREATED, 1, Long.parseLong(operation.id()), null))
                             .toList(),
-                    EPOCH_ID));
+                    TIMESTAMP));
         }
     }
 
@@ -124,6 +126,10 @@ class GatewayRoleTest implements HomeClient, RegionReader {
 
     @Override
     public <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+        if (request instanceof WriteRequest write && write.delivery() == null) {
+            return CompletableFuture.completedFuture(
+                    request.getResponseType().cast(new WriteResponse(List.of(), TIMESTAMP)));
+        }
         HomeCall call = new HomeCall(request, idempotent, new CompletableFuture<>());
         homeCalls.add(call);
         return call.response().thenApply(request.getResponseType()::cast);

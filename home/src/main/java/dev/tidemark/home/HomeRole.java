@@ -164,6 +164,7 @@ public final class HomeRole implements AutoCloseable {
                             workers,
                             workerCount,
                             stateMachine.getProposedRecords(),
+                            stateMachine.getReceipts(),
                             context.metrics()),
                     applied);
         }

@@ -8,6 +8,7 @@ import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.consensus.ReplicatedStateMachine;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.ShadowLeader;
+import dev.tidemark.home.sequencer.CommittedReceipts;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.home.sequencer.ProposedRecords;
 import dev.tidemark.home.store.AppliedState;
@@ -49,6 +50,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private final CommitTimeline timeline;
     private final TermListener termListener;
     private final ProposedRecords proposedRecords = new ProposedRecords();
+    private final CommittedReceipts receipts = new CommittedReceipts();
     private volatile AppliedState applied;
     private volatile boolean recovered;
     private boolean leading;
@@ -75,6 +77,10 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         return proposedRecords;
     }
 
+    CommittedReceipts getReceipts() {
+        return receipts;
+    }
+
     @Override
     public void applyEntry(LogPosition position, byte[] payload) {
         AppliedState previous = applied;
@@ -86,6 +92,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
             return;
         }
         Batch batch = entry.batch();
+        receipts.addEntry(entry);
         timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
         if (batch.hasCatalog()) {
             context.membership().observeCatalog(catalog);
@@ -203,6 +210,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         context.membership().observeCatalog(state.catalog());
         // A catalog record shares its batch with a tick, so the catalog at the last tick is the current one.
         channel.reset(new Checkpoint(state.tick(), state.catalog()), state.seqNo());
+        receipts.restartAfter(state.seqNo());
         timeline.restartAfter(context.loop().getNanoTime(), state.seqNo());
         return state;
     }

@@ -26,6 +26,7 @@ import dev.tidemark.home.api.GetReplicationRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.api.WriteSender;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.backup.LogNodeRestore;
 import dev.tidemark.home.consensus.CheckpointProtocol.Chunk;
@@ -77,6 +78,7 @@ class HomeRoleTest {
     private Topology topology;
     private Endpoint endpoint;
     private HomeClient client;
+    private WriteSender writeSender;
     private long indexId;
     private int roundCount;
 
@@ -87,6 +89,7 @@ class HomeRoleTest {
         RoleContext context = createContext("gateway", Role.GATEWAY);
         endpoint = context.endpoint();
         client = new RoutingHomeClient(context);
+        writeSender = new WriteSender(context, client);
         LOG_NODES.forEach(this::awaitRecovered);
         indexId = callLeader(new CreateIndexRequest("items", new byte[0]), false)
                 .catalog()
@@ -186,8 +189,9 @@ class HomeRoleTest {
         List<WriteOperation> operations = IntStream.range(0, DOCUMENT_COUNT)
                 .mapToObj(number -> new WriteOperation(WriteOperation.Type.UPDATE, "items", "id" + number, body, null))
                 .toList();
-        // Repeating the update is a no-op, so the request is idempotent.
-        assertThat(callLeader(new WriteRequest(operations), true).results())
+        assertThat(writeSender
+                        .sendRequest(new WriteRequest(operations), TIMEOUT)
+                        .join())
                 .extracting(WriteResult::version)
                 .containsOnly((long) roundCount);
     }

@@ -17,6 +17,7 @@ public interface HomeClient {
     /**
      * Finds the leader and calls it. The request is sent again only if it certainly was not executed, or if {@code
      * idempotent}. Fails with the leader's {@code ApiException}, or with status 503 or 504 if the outcome is unknown.
+     * If no log node has been reachable for some seconds, the cause of that 503 is a {@link java.net.NoRouteToHostException}.
      */
     <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout);
 

@@ -9,6 +9,7 @@ import dev.tidemark.transport.CallException;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
+import java.net.NoRouteToHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -121,8 +122,11 @@ public final class RoutingHomeClient implements HomeClient {
             if (target == null) {
                 if (context.loop().getNanoTime() - reachableNanos
                         > context.loop().scaleTimeout(MAX_UNREACHABLE_TIME.toNanos())) {
-                    result.completeExceptionally(ApiException.unavailable(
-                            "home is unreachable from region [" + context.node().region() + "]"));
+                    result.completeExceptionally(new ApiException(
+                            503,
+                            "unavailable_exception",
+                            "home is unreachable from region [" + context.node().region() + "]",
+                            new NoRouteToHostException()));
                 } else {
                     context.loop().schedule(RETRY_DELAY, this::startAttempt);
                 }

@@ -7,9 +7,8 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
-import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.api.WriteResult;
-import dev.tidemark.transport.Lane;
+import dev.tidemark.home.api.WriteSender;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,10 +29,9 @@ final class WriteForwarder {
     private static final int MAX_COALESCING_STEP_COUNT = 4;
     private static final int MAX_COALESCED_BYTES = 256 * 1024;
 
-    private final HomeClient home;
+    private final WriteSender sender;
     private final EventLoop loop;
     private final Duration defaultTimeout;
-    private volatile long lastEpochId;
 
     /** Single writes that share one request. The HTTP request budget bounds them. */
     private static final class Group {
@@ -46,29 +44,22 @@ final class WriteForwarder {
     private Group pending = new Group();
     private long intervalEndNanos;
 
-    WriteForwarder(HomeClient home, EventLoop loop, Duration defaultTimeout) {
-        this.home = home;
+    WriteForwarder(WriteSender sender, EventLoop loop, Duration defaultTimeout) {
+        this.sender = sender;
         this.loop = loop;
         this.defaultTimeout = defaultTimeout;
         intervalEndNanos = loop.getNanoTime();
     }
 
     CompletableFuture<List<WriteResult>> sendOperations(List<WriteOperation> operations, WriteOptions options) {
-        return home.callLeader(
-                        Lane.REQUEST, new WriteRequest(operations, options.forcesRefresh()), false, options.timeout())
-                .thenApply(this::acceptResponse)
+        return sender.sendRequest(new WriteRequest(operations, options.forcesRefresh()), options.timeout())
                 .exceptionally(failure ->
                         Collections.nCopies(operations.size(), WriteResult.ofFailure(classifyFailure(failure))));
     }
 
     /** Returns the epoch of the latest response, which identifies the history of the positions returned so far. */
     long getLastEpochId() {
-        return lastEpochId;
-    }
-
-    private List<WriteResult> acceptResponse(WriteResponse response) {
-        lastEpochId = response.epochId();
-        return response.results();
+        return sender.getLastEpochId();
     }
 
     private static ApiError classifyFailure(Throwable failure) {

@@ -13,6 +13,7 @@ import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.api.WriteSender;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +36,7 @@ public final class WriteRoutes {
 
     public WriteRoutes(RoleContext context, HomeClient home, RegionWaiter waiter, Executor workers) {
         this.defaultTimeout = context.settings().get(GatewaySettings.WRITE_TIMEOUT);
-        this.forwarder = new WriteForwarder(home, context.loop(), defaultTimeout);
+        this.forwarder = new WriteForwarder(new WriteSender(context, home), context.loop(), defaultTimeout);
         this.limits = WriteItemBuilder.Limits.of(context.settings());
         this.loop = context.loop();
         this.waiter = waiter;

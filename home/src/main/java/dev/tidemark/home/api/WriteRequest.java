@@ -2,15 +2,28 @@ package dev.tidemark.home.api;
 
 import dev.tidemark.transport.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Executes {@code operations} in order. Not idempotent. Status 429 for the whole request means that none was executed.
+ * Executes {@code operations} in order. Status 429 for the whole request means that this transmission executed none.
  *
  * @param tickRequested whether the next tick should follow the operations without waiting for the tick interval
+ * @param delivery set by {@link WriteSender}; without it, the leader executes nothing and returns its timestamp
  */
-public record WriteRequest(List<WriteOperation> operations, boolean tickRequested) implements Request<WriteResponse> {
+public record WriteRequest(
+        List<WriteOperation> operations,
+        boolean tickRequested,
+        @Nullable WriteDelivery delivery) implements Request<WriteResponse> {
     public WriteRequest(List<WriteOperation> operations) {
         this(operations, false);
+    }
+
+    public WriteRequest(List<WriteOperation> operations, boolean tickRequested) {
+        this(operations, tickRequested, null);
+    }
+
+    public WriteRequest withDelivery(WriteDelivery newDelivery) {
+        return new WriteRequest(operations, tickRequested, newDelivery);
     }
 
     @Override

@@ -2,5 +2,10 @@ package dev.tidemark.home.api;
 
 import java.util.List;
 
-/** One result for each operation of a {@link WriteRequest}, in the same order, from the leader of {@code epochId}. */
-public record WriteResponse(List<WriteResult> results, long epochId) {}
+/**
+ * The answer to a {@link WriteRequest}.
+ *
+ * @param results one for each operation, in the same order; none if the request was not addressed to the epoch of
+ *     {@code timestamp}, and so was not executed
+ */
+public record WriteResponse(List<WriteResult> results, LeaderTimestamp timestamp) {}

@@ -8,12 +8,15 @@ import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.home.api.GetNodesRequest;
 import dev.tidemark.home.api.RebuildStatus;
 import dev.tidemark.home.api.ReplicationStatus;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.flow.FlowControl;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
 import dev.tidemark.home.sequencer.Sequencer;
+import dev.tidemark.home.sequencer.WriteDeduplicator;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentReader;
 import java.time.Duration;
@@ -37,6 +40,7 @@ final class Leader {
     private final Proposer proposer;
     private final FlowControl flowControl;
     private final Sequencer sequencer;
+    private final WriteDeduplicator deduplicator;
     private final RegionMonitor regions;
     private final RebuildMonitor rebuilds;
     private final MembershipMonitor membership;
@@ -53,6 +57,7 @@ final class Leader {
         regions = new RegionMonitor(term.loop());
         flowControl = new FlowControl(term.loop(), timeline, term.settings(), regions.getSilenceTimeout());
         sequencer = new Sequencer(term, proposer, store, flowControl);
+        deduplicator = new WriteDeduplicator(term, proposer, sequencer);
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
         membership = new MembershipMonitor(term, regions);
         catalogService = new CatalogService(term, proposer, regions::isReachable);
@@ -65,6 +70,10 @@ final class Leader {
     void stopLeading() {
         sequencer.stopSequencing();
         proposer.stopProposing();
+    }
+
+    CompletableFuture<WriteResponse> executeWrites(WriteRequest request) {
+        return deduplicator.executeRequest(request);
     }
 
     Sequencer getSequencer() {

@@ -69,8 +69,7 @@ public final class LeaderService {
         this.store = store;
         this.timeline = timeline;
         this.leaderHint = leaderHint;
-        registerHandler(
-                WriteRequest.class, (current, request) -> current.getSequencer().executeWrites(request));
+        registerHandler(WriteRequest.class, Leader::executeWrites);
         registerHandler(CommitProbe.class, (current, _) -> current.probeCommitPosition());
         registerHandler(RefreshRequest.class, (current, _) -> current.refreshRegions());
         registerHandler(RegionReport.class, (current, report) -> {

@@ -8,11 +8,13 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.home.api.WriteDelivery;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;
+import dev.tidemark.home.sequencer.CommittedReceipts;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.ProposedRecords;
 import dev.tidemark.home.store.AppliedState;
@@ -20,9 +22,11 @@ import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -35,6 +39,8 @@ import org.slf4j.LoggerFactory;
 public final class LeaderWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderWarmUp.class);
     private static final String INDEX_NAME = "warm-up";
+    private static final long EPOCH_ID = 1;
+    private static final Duration WRITE_TIMEOUT = Duration.ofHours(1);
     private static final int DOCUMENT_COUNT = 150;
     private static final String DEFINITION = """
             {"settings": {"number_of_shards": 1, "number_of_replicas": 0},
@@ -71,12 +77,13 @@ public final class LeaderWarmUp {
                 new LeaderTerm(
                         new DiscardingLog(),
                         1,
-                        1,
+                        EPOCH_ID,
                         Settings.DEFAULTS,
                         loop,
                         loop,
                         1,
                         new ProposedRecords(),
+                        new CommittedReceipts(),
                         new SimpleMeterRegistry()),
                 applied,
                 store,
@@ -85,8 +92,9 @@ public final class LeaderWarmUp {
 
     /** Also encodes and decodes the request and its response, as the transport would. */
     static CompletableFuture<WriteResponse> executeRequest(Leader leader, WriteRequest request) {
-        return leader.getSequencer()
-                .executeWrites(recodeMessage(request, WriteRequest.class))
+        var attempt = new WriteDelivery.Attempt(EPOCH_ID, 0, System.nanoTime() + WRITE_TIMEOUT.toNanos());
+        WriteDelivery delivery = new WriteDelivery(UUID.randomUUID(), attempt, List.of());
+        return leader.executeWrites(recodeMessage(request.withDelivery(delivery), WriteRequest.class))
                 .thenApply(response -> recodeMessage(response, WriteResponse.class));
     }
 

@@ -23,6 +23,7 @@ public record LeaderTerm(
         Executor workers,
         int workerCount,
         ProposedRecords proposedRecords,
+        CommittedReceipts receipts,
         MeterRegistry metrics) {
     Timer createStageTimer(String stage) {
         return metrics.timer("tidemark.home.write.latency", "stage", stage);

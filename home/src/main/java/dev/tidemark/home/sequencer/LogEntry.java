@@ -1,12 +1,15 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.core.FormatVersion;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.home.store.SourceDelta;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
@@ -17,14 +20,17 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
  * @param epochId the epoch of the leader that sequenced the batch
  * @param cost the flow-control cost of its records
  * @param deltasBySeqNo for the log nodes' stores; the channel carries the batch alone
+ * @param receipts for a later leader that gets one of the requests again
  */
-public record LogEntry(long epochId, int cost, Batch batch, Map<Long, SourceDelta> deltasBySeqNo) {
-    private static final byte FORMAT_VERSION = 2;
+public record LogEntry(
+        long epochId, int cost, Batch batch, Map<Long, SourceDelta> deltasBySeqNo, List<WriteReceipt> receipts) {
+    private static final FormatVersion FORMAT_VERSION = new FormatVersion(2, 3);
+    private static final int FIRST_VERSION_WITH_RECEIPTS = 3;
 
     public byte[] encodeEntry() {
         Tick tick = batch.tick() == null ? Tick.ZERO : batch.tick();
         ByteBuffersDataOutput header = new ByteBuffersDataOutput();
-        header.writeByte(FORMAT_VERSION);
+        header.writeByte((byte) FORMAT_VERSION.current());
         header.writeLong(epochId);
         header.writeInt(cost);
         header.writeLong(batch.firstSeqNo());
@@ -37,6 +43,10 @@ public record LogEntry(long epochId, int cost, Batch batch, Map<Long, SourceDelt
                 header.writeVLong(delta.getKey() - batch.firstSeqNo());
                 delta.getValue().writeTo(header, delta.getKey());
             }
+            header.writeVInt(receipts.size());
+            for (WriteReceipt receipt : receipts) {
+                receipt.writeTo(header);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -48,10 +58,8 @@ public record LogEntry(long epochId, int cost, Batch batch, Map<Long, SourceDelt
 
     public static LogEntry decodeEntry(byte[] encoded) {
         ByteArrayDataInput input = new ByteArrayDataInput(encoded);
-        if (input.readByte() != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "Raft entry has format version " + encoded[0] + ", expected " + FORMAT_VERSION);
-        }
+        byte version = input.readByte();
+        FORMAT_VERSION.checkReadable(version, "Raft entry");
         long epochId = input.readLong();
         int cost = input.readInt();
         long firstSeqNo = input.readLong();
@@ -63,8 +71,12 @@ public record LogEntry(long epochId, int cost, Batch batch, Map<Long, SourceDelt
             long seqNo = firstSeqNo + input.readVLong();
             deltasBySeqNo.put(seqNo, SourceDelta.readFrom(input, seqNo));
         }
+        List<WriteReceipt> receipts = new ArrayList<>();
+        for (int count = version >= FIRST_VERSION_WITH_RECEIPTS ? input.readVInt() : 0; count > 0; count--) {
+            receipts.add(WriteReceipt.readFrom(input));
+        }
         byte[] payload = Arrays.copyOfRange(encoded, input.getPosition(), encoded.length);
         Batch batch = new Batch(firstSeqNo, lastSeqNo, tick.number() == 0 ? null : tick, payload);
-        return new LogEntry(epochId, cost, batch, deltasBySeqNo);
+        return new LogEntry(epochId, cost, batch, deltasBySeqNo, receipts);
     }
 }

@@ -1,8 +1,8 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.home.api.WriteDelivery;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
-import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.api.WriteResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,22 +29,30 @@ final class PendingRequest {
 
     private final List<WriteOperation> operations;
     private final boolean tickRequested;
+    private final WriteDelivery delivery;
     private final long arrivalNanos;
     private final WriteResult[] results;
-    private final CompletableFuture<WriteResponse> response = new CompletableFuture<>();
+    private final CompletableFuture<List<WriteResult>> response = new CompletableFuture<>();
     private final long byteCount;
     private boolean timedOut;
     private int takenCount;
     private int withdrawalCount;
     private int expectedRecordBytes;
     private int resultCount;
+    private int receiptResultCount;
     private long firstSeqNo = Long.MAX_VALUE;
 
-    PendingRequest(WriteRequest request, long arrivalNanos) {
+    /** Starts after the first operations, whose {@code committedResults} come from an earlier attempt. */
+    PendingRequest(
+            WriteRequest request, WriteDelivery delivery, List<WriteResult> committedResults, long arrivalNanos) {
+        this.delivery = delivery;
         operations = request.operations();
         tickRequested = request.tickRequested();
         this.arrivalNanos = arrivalNanos;
-        results = new WriteResult[operations.size()];
+        results = committedResults.toArray(new WriteResult[operations.size()]);
+        takenCount = committedResults.size();
+        resultCount = takenCount;
+        receiptResultCount = takenCount;
         long totalBytes = OPERATION_OVERHEAD_BYTES;
         for (WriteOperation operation : operations) {
             totalBytes += OPERATION_OVERHEAD_BYTES + operation.id().length() + operation.body().length;
@@ -64,7 +72,7 @@ final class PendingRequest {
         return byteCount;
     }
 
-    CompletableFuture<WriteResponse> getResponse() {
+    CompletableFuture<List<WriteResult>> getResponse() {
         return response;
     }
 
@@ -97,8 +105,20 @@ final class PendingRequest {
         timedOut = true;
     }
 
-    void noteRecord(long seqNo) {
-        firstSeqNo = Math.min(firstSeqNo, seqNo);
+    boolean isExpired(long nanoTime) {
+        return delivery.attempt().isExpired(nanoTime);
+    }
+
+    /**
+     * Adds {@code result}, whose record is proposed next, to the request's receipt. The results without a record before it
+     * are added too, because another leader could not compute them again once the record exists.
+     */
+    void addToReceipt(int index, WriteResult result, Proposer proposer) {
+        firstSeqNo = Math.min(firstSeqNo, result.seqNo());
+        results[index] = result;
+        for (; receiptResultCount <= index; receiptResultCount++) {
+            proposer.addReceiptResult(delivery.requestId(), receiptResultCount, results[receiptResultCount]);
+        }
     }
 
     /** Sets the result of the operation at {@code index}, and returns whether every operation now has one. */
@@ -107,7 +127,7 @@ final class PendingRequest {
         return ++resultCount == results.length;
     }
 
-    void sendResponse(long epochId) {
-        response.complete(new WriteResponse(List.of(results), epochId));
+    void sendResponse() {
+        response.complete(List.of(results));
     }
 }

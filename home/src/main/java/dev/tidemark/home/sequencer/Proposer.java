@@ -13,6 +13,7 @@ import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.SourceDelta;
@@ -24,6 +25,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,7 @@ public final class Proposer {
         final long firstSeqNo;
         final List<LogRecord> records = new ArrayList<>();
         final Map<Long, SourceDelta> deltasBySeqNo = new LinkedHashMap<>();
+        final Map<UUID, WriteReceipt.Builder> receiptsByRequest = new LinkedHashMap<>();
         final CompletableFuture<@Nullable Void> committed = new CompletableFuture<>();
         int recordBytes;
         double cost;
@@ -76,6 +79,7 @@ public final class Proposer {
     private final Duration maxBatchInterval;
     private final long tickIntervalNanos;
     private final Timer encodeLatency;
+    private final CompletableFuture<@Nullable Void> epochCommitted;
     private final Deque<Proposal> unappended = new ArrayDeque<>();
     private final Deque<Proposal> appended = new ArrayDeque<>();
     private Duration batchInterval = Duration.ZERO;
@@ -111,7 +115,8 @@ public final class Proposer {
         open = new Proposal(applied.seqNo() + 1);
         nextSeqNo = applied.seqNo() == 0 ? term.settings().get(HomeSettings.FIRST_SEQ_NO) : open.firstSeqNo;
         History history = catalog.history().appendEpoch(term.epochId(), nextSeqNo);
-        proposeCatalog(new Catalog(nextSeqNo, history, catalog.topology(), catalog.indexes(), catalog.settings()));
+        epochCommitted = proposeCatalog(
+                new Catalog(nextSeqNo, history, catalog.topology(), catalog.indexes(), catalog.settings()));
     }
 
     /** Returns the newest proposed catalog, which may not be committed yet. */
@@ -130,6 +135,20 @@ public final class Proposer {
     /** Returns the last position that was handed to the log. No later record of this term can be committed yet. */
     public long getAppendedSeqNo() {
         return appendedSeqNo;
+    }
+
+    /** Returns a future that completes when the record that opens the term's epoch has been committed. */
+    CompletableFuture<@Nullable Void> awaitEpochCommit() {
+        return epochCommitted;
+    }
+
+    /** Adds the {@code result} of the operation at {@code index} of a request to the entry of the next record. */
+    void addReceiptResult(UUID requestId, int index, WriteResult result) {
+        open.receiptsByRequest
+                .computeIfAbsent(requestId, _ -> new WriteReceipt.Builder(requestId, index, new ArrayList<>()))
+                .results()
+                .add(result);
+        open.recordBytes += result.error() == null ? 0 : result.error().reason().length();
     }
 
     /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */
@@ -302,7 +321,10 @@ public final class Proposer {
                 proposal.recordBytes >= FAST_COMPRESSION_BYTES
                         ? RecordCodec.compressRecordsFast(proposal.records)
                         : RecordCodec.encodeRecords(proposal.records, true));
-        return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch, proposal.deltasBySeqNo)
+        List<WriteReceipt> receipts = proposal.receiptsByRequest.values().stream()
+                .map(WriteReceipt.Builder::buildReceipt)
+                .toList();
+        return new LogEntry(term.epochId(), (int) Math.round(proposal.cost), batch, proposal.deltasBySeqNo, receipts)
                 .encodeEntry();
     }
 

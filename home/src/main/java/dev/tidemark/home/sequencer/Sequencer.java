@@ -3,8 +3,8 @@ package dev.tidemark.home.sequencer;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.api.WriteDelivery;
 import dev.tidemark.home.api.WriteRequest;
-import dev.tidemark.home.api.WriteResponse;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.flow.FlowControl;
 import dev.tidemark.home.sequencer.PendingRequest.Item;
@@ -43,6 +43,10 @@ public final class Sequencer {
 
     /** A request is refused on arrival if it would wait for this part of the queue timeout before its first turn. */
     private static final double MAX_FIRST_TURN_WAIT_RATIO = 0.25;
+
+    private static final WriteResult EXPIRED_RESULT = WriteResult.ofFailure(
+            ApiException.rejected("the write was not admitted within its [timeout]; retry with backoff")
+                    .toError());
 
     /** Operations that are prepared together; {@code prepared} is null while a worker has them. */
     private static final class Slice {
@@ -94,11 +98,29 @@ public final class Sequencer {
         schema = new WriteSchema(proposer.getCatalog(), term.settings());
     }
 
-    public CompletableFuture<WriteResponse> executeWrites(WriteRequest writeRequest) {
-        if (writeRequest.operations().isEmpty()) {
-            return CompletableFuture.completedFuture(new WriteResponse(List.of(), term.epochId()));
+    /**
+     * Executes the operations after those that have {@code committedResults}. Throws an {@link ApiException} of status 429
+     * only if there are no such results.
+     */
+    CompletableFuture<List<WriteResult>> executeWrites(
+            WriteRequest writeRequest, WriteDelivery delivery, List<WriteResult> committedResults) {
+        PendingRequest request = new PendingRequest(
+                writeRequest, delivery, committedResults, term.loop().getNanoTime());
+        if (committedResults.isEmpty()) {
+            checkCapacity(request);
         }
-        PendingRequest request = new PendingRequest(writeRequest, term.loop().getNanoTime());
+        addPendingBytes(request.getByteCount());
+        unanswered.add(request);
+        if (request.getUntakenCount() == 0) {
+            respondAfterCommit(request);
+        } else {
+            queue.addRequest(request);
+            fillSlices();
+        }
+        return request.getResponse();
+    }
+
+    private void checkCapacity(PendingRequest request) {
         if (pendingBytes > 0 && pendingBytes + request.getByteCount() > MAX_PENDING_BYTES) {
             throw ApiException.rejected("the home log has " + pendingBytes
                     + " bytes of pending writes, and its limit is " + MAX_PENDING_BYTES + "; retry with backoff");
@@ -108,11 +130,6 @@ public final class Sequencer {
             throw ApiException.rejected("flow control admits " + Math.round(rateLimit) + " writes per second, and "
                     + queue.getRoundOperationCount() + " writes are ahead of this request; retry with backoff");
         }
-        addPendingBytes(request.getByteCount());
-        unanswered.add(request);
-        queue.addRequest(request);
-        fillSlices();
-        return request.getResponse();
     }
 
     /** Returns the size of the requests that have not been answered. Thread-safe. */
@@ -228,6 +245,11 @@ public final class Sequencer {
     }
 
     private void sequenceWrite(Item item, Resolution resolution) {
+        // Nothing else is sequenced between this check and the record, even if the process pauses there.
+        if (item.request().isExpired(term.loop().getNanoTime())) {
+            completeItem(item, EXPIRED_RESULT);
+            return;
+        }
         switch (resolution) {
             case Resolution.Unchanged(WriteResult result) -> completeItem(item, result);
             case Resolution.Changed change -> {
@@ -237,28 +259,33 @@ public final class Sequencer {
                 double cost = FlowControl.computeCost(recordBytes);
                 flowControl.chargeCost(cost);
                 recentWrites.addState(change.key(), state);
+                WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
+                item.request().addToReceipt(item.index(), result, proposer);
                 proposer.proposeDocument(record, change.delta(), recordBytes, cost);
-                item.request().noteRecord(record.seqNo());
+
                 queue.noteRecordBytes(item, recordBytes);
-                completeItem(item, new WriteResult(change.outcome(), record.version(), record.seqNo(), null));
+                completeItem(item, result);
             }
         }
     }
 
     private void completeItem(Item item, WriteResult result) {
-        PendingRequest request = item.request();
-        if (request.setResult(item.index(), result)) {
-            recordLatency(sequenceLatency, request);
-            if (request.isTickRequested()) {
-                proposer.requestTick();
-            }
-            proposer.awaitCommit().thenRun(() -> {
-                recordLatency(totalLatency, request);
-                unanswered.remove(request);
-                addPendingBytes(-request.getByteCount());
-                request.sendResponse(term.epochId());
-            });
+        if (item.request().setResult(item.index(), result)) {
+            respondAfterCommit(item.request());
         }
+    }
+
+    private void respondAfterCommit(PendingRequest request) {
+        recordLatency(sequenceLatency, request);
+        if (request.isTickRequested()) {
+            proposer.requestTick();
+        }
+        proposer.awaitCommit().thenRun(() -> {
+            recordLatency(totalLatency, request);
+            unanswered.remove(request);
+            addPendingBytes(-request.getByteCount());
+            request.sendResponse();
+        });
     }
 
     private void recordLatency(Timer timer, PendingRequest request) {

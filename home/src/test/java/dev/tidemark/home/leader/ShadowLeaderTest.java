@@ -39,7 +39,7 @@ class ShadowLeaderTest {
                 new DocumentRecord.Put(6, 3, "updated", 2, SOURCE),
                 new DocumentRecord.Delete(7, 3, "deleted", 2)));
         AppliedState applied = new AppliedState(new LogPosition(4, 9), 7, new Tick(4, 1, 3), catalog);
-        LogEntry entry = new LogEntry(5, 3, batch, Map.of(6L, new SourceDelta(2, 300, 1)));
+        LogEntry entry = new LogEntry(5, 3, batch, Map.of(6L, new SourceDelta(2, 300, 1)), List.of());
 
         try (ShadowLeader shadow = new ShadowLeader(new AdvancedStore())) {
             assertThat(shadow.offerEntry(applied, entry).join())

@@ -13,6 +13,7 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.home.api.WriteDelivery;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
@@ -20,9 +21,11 @@ import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;
+import dev.tidemark.home.sequencer.CommittedReceipts;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.home.sequencer.ProposedRecords;
+import dev.tidemark.home.sequencer.Proposer;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentReader;
@@ -30,7 +33,6 @@ import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.StoreUpdate;
 import dev.tidemark.transport.Address;
-import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
@@ -47,6 +49,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     private record Append(byte[] payload, CompletableFuture<Long> committed) {}
 
     final Simulation simulation;
+    final RoleContext clientContext;
+    final CommittedReceipts receipts = new CommittedReceipts();
     final List<Batch> committedBatches = new ArrayList<>();
     final List<Long> commitNanos = new ArrayList<>();
 
@@ -80,7 +85,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     private final RoleContext context;
     private final ProposedRecords proposedRecords = new ProposedRecords();
     private final List<StoreUpdate> committedUpdates = new ArrayList<>();
-    private final Endpoint client;
+
     private final LeaderService service;
     private final CommitTimeline timeline;
     private final Deque<Append> uncommitted = new ArrayDeque<>();
@@ -89,12 +94,14 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     private @Nullable DocumentStore store;
     private int storedBatchCount;
     private long currentTerm;
+    private long epochId;
+    private long writeRequestCount;
 
     SimulatedHome(long seed, Map<String, String> settings) {
         simulation = new Simulation(seed);
         SimulatedNetwork network = new SimulatedNetwork(simulation, TOPOLOGY);
         context = network.startRole("us-1", Role.LOG, new Settings(settings));
-        client = network.startRole("us-2", Role.GATEWAY, Settings.DEFAULTS).endpoint();
+        clientContext = network.startRole("us-2", Role.GATEWAY, Settings.DEFAULTS);
         timeline = new CommitTimeline(context.loop().getNanoTime());
         service = new LeaderService(context, context.loop(), this, timeline, this::findLeader);
         startTerm();
@@ -133,22 +140,46 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     private void startTerm() {
         storeBatches(committedBatches.size());
         currentTerm++;
+        epochId = simulation.getRandom().nextLong();
         service.startTerm(
                 new LeaderTerm(
                         this,
                         currentTerm,
-                        simulation.getRandom().nextLong(),
+                        epochId,
                         context.settings(),
                         context.loop(),
                         task -> runLater(1, task),
                         4,
                         proposedRecords,
+                        receipts,
                         context.metrics()),
                 applied);
     }
 
+    /** Sends {@code request} once. Writes without a delivery are addressed to the current leader, and fail as not executed at another. */
     <R> CompletableFuture<R> send(Request<R> request) {
-        return client.call(new Address("us-1", Role.LOG), Lane.REQUEST, request, Duration.ofMinutes(1));
+        if (request instanceof WriteRequest write
+                && write.delivery() == null
+                && !write.operations().isEmpty()) {
+            var attempt = new WriteDelivery.Attempt(
+                    epochId,
+                    0,
+                    context.loop().getNanoTime() + Duration.ofMinutes(1).toNanos());
+            CompletableFuture<R> result = new CompletableFuture<>();
+            send(write.withDelivery(new WriteDelivery(new UUID(0, ++writeRequestCount), attempt, List.of())))
+                    .whenComplete((response, failure) -> {
+                        if (failure == null && !response.results().isEmpty()) {
+                            result.complete(request.getResponseType().cast(response));
+                        } else {
+                            result.completeExceptionally(
+                                    failure == null ? Proposer.createNotLeaderFailure("") : failure);
+                        }
+                    });
+            return result;
+        }
+        return clientContext
+                .endpoint()
+                .call(new Address("us-1", Role.LOG), Lane.REQUEST, request, Duration.ofMinutes(1));
     }
 
     /** Returns the response, or throws the {@link ApiException}. */
@@ -220,6 +251,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                 batch.lastSeqNo(),
                 Objects.requireNonNullElse(batch.tick(), applied.tick()),
                 batch.findCatalog().orElse(applied.catalog()));
+        receipts.addEntry(entry);
         timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
         committedBatches.add(batch);
         committedUpdates.add(

@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
  *
  * <p>It sweeps the positions of the log, and keeps every candidate execution that fits so far. A saved write and a read
  * each have an exact position. A refusal must fit the state at some position between the bounds of its call. A write
- * with an unknown outcome takes effect at most once, at any position after its lower bound. The number of candidates is
+ * with an unknown outcome takes effect at most once, at any position after its lower bound, and if it was answered,
+ * before every write that was sent its timeout later. The number of candidates is
  * exponential in the number of unknown writes, which the workload bounds. Not thread-safe.
  */
 final class DocumentChecker {
@@ -30,7 +31,8 @@ final class DocumentChecker {
         OBSERVATION_START,
         READ,
         OBSERVATION_END,
-        UNKNOWN_START
+        UNKNOWN_START,
+        UNKNOWN_END
     }
 
     /** {@code index} is in {@code reads} for {@link Phase#READ}, and otherwise in {@code writes}. */
@@ -62,6 +64,7 @@ final class DocumentChecker {
         for (int i = 0; i < writes.size(); i++) {
             Write write = writes.get(i);
             long lowerBound = positions.getLowerBound(write.call());
+            long lastSeqNo = positions.getExpiryBound(write.call());
             Long observedSeqNo = observedSeqNos.get(write.operation().token());
             if (write.isSaved()) {
                 events.add(new Event(write.seqNo(), Phase.SAVED, i));
@@ -69,10 +72,16 @@ final class DocumentChecker {
                 long upperBound = Math.max(lowerBound, positions.getUpperBound(write.call()));
                 events.add(new Event(lowerBound, Phase.OBSERVATION_START, i));
                 events.add(new Event(upperBound, Phase.OBSERVATION_END, i));
-            } else if (write.isUnknown() && observedSeqNo != null && observedSeqNo > lowerBound) {
+            } else if (write.isUnknown()
+                    && observedSeqNo != null
+                    && observedSeqNo > lowerBound
+                    && observedSeqNo <= lastSeqNo) {
                 events.add(new Event(observedSeqNo, Phase.SAVED, i));
             } else if (write.isUnknown()) {
                 events.add(new Event(lowerBound, Phase.UNKNOWN_START, i));
+                if (lastSeqNo < Long.MAX_VALUE - 1) {
+                    events.add(new Event(Math.max(lowerBound, lastSeqNo), Phase.UNKNOWN_END, i));
+                }
             }
         }
         for (int i = 0; i < reads.size(); i++) {
@@ -84,7 +93,7 @@ final class DocumentChecker {
     /** Checks the document, and returns the bounds on what it adds to a total from each position on. */
     NavigableMap<Long, TotalBounds> checkDocument(Findings findings) {
         NavigableMap<Long, TotalBounds> timeline = sweepEvents(findings);
-        if (startedUnknown.isEmpty()) {
+        if (events.stream().noneMatch(event -> event.phase == Phase.UNKNOWN_START)) {
             return timeline;
         }
         // An unknown write that no complete execution applies was not saved. Without it the bounds are tighter.
@@ -111,6 +120,7 @@ final class DocumentChecker {
                 case READ -> checkRead(event, findings);
                 case OBSERVATION_END -> endObservation(event, findings);
                 case UNKNOWN_START -> startedUnknown.add(event.index);
+                case UNKNOWN_END -> startedUnknown.remove(Integer.valueOf(event.index));
             }
         }
         recordBounds(timeline, position);

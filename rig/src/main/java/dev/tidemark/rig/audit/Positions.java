@@ -28,6 +28,14 @@ final class Positions {
         return Math.max(getAcknowledgedSeqNo(call.sentNanos()), returnedWatermarks.getValueBefore(call.sentNanos(), 0));
     }
 
+    /** Returns the last position that a write of unknown outcome can take. Without a response there is no bound. */
+    long getExpiryBound(Call call) {
+        long expiryNanos = call.receivedNanos() + WriteClient.WRITE_TIMEOUT.toNanos();
+        return call.status() == Call.NO_RESPONSE
+                ? Long.MAX_VALUE
+                : -laterWrites.getValueBefore(-expiryNanos, -Long.MAX_VALUE) - 1;
+    }
+
     /** Returns a position that the log had not passed when the response to {@code call} arrived. */
     long getUpperBound(Call call) {
         return -laterWrites.getValueBefore(-call.receivedNanos(), -Long.MAX_VALUE) - 1;

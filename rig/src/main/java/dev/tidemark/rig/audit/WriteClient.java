@@ -20,6 +20,9 @@ import tools.jackson.databind.node.MissingNode;
 
 /** Sends writes, each at most once, and records their results. Thread-safe. */
 record WriteClient(Recorder recorder, String index) {
+    /** The {@code timeout} parameter of each write. It equals the default, with which single writes share requests. */
+    static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+
     private static final Duration TIMEOUT = Duration.ofSeconds(12);
     private static final Set<Integer> SAVED_STATUSES = Set.of(200, 201, 404);
     private static final Set<Integer> OTHER_STATUSES =
@@ -28,12 +31,13 @@ record WriteClient(Recorder recorder, String index) {
     Write sendSingle(Gateway gateway, Operation operation, boolean refresh) {
         Kind kind = operation.kind();
         Map<String, Object> parameters = createConditions(operation);
+        parameters.put("timeout", WRITE_TIMEOUT.toSeconds() + "s");
         if (refresh) {
             parameters.put("refresh", "wait_for");
         }
         String endpoint = kind.isUpdate() ? "/_update/" : kind == Kind.CREATE ? "/_create/" : "/_doc/";
         String query = parameters.entrySet().stream().map(Object::toString).collect(Collectors.joining("&"));
-        String path = "/" + index + endpoint + operation.document() + (query.isEmpty() ? "" : "?" + query);
+        String path = "/" + index + endpoint + operation.document() + "?" + query;
         RestRequest request = kind.isDelete()
                 ? RestRequest.create("DELETE", path)
                 : RestRequest.create(kind.isUpdate() ? "POST" : "PUT", path, createBody(operation));
@@ -57,8 +61,9 @@ record WriteClient(Recorder recorder, String index) {
                         .append('\n');
             }
         }
-        RestRequest request =
-                RestRequest.createBulk("/" + index + "/_bulk", lines.toString().getBytes(StandardCharsets.UTF_8));
+        RestRequest request = RestRequest.createBulk(
+                "/" + index + "/_bulk?timeout=" + WRITE_TIMEOUT.toSeconds() + "s",
+                lines.toString().getBytes(StandardCharsets.UTF_8));
         Exchange exchange = recorder.sendRequest(gateway, request.withTimeout(TIMEOUT));
         JsonNode body = parseBody(exchange);
         List<Write> writes = new ArrayList<>();

@@ -10,6 +10,10 @@ import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RegionReadExecutor;
 import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.api.WriteSender;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
@@ -19,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The gateway role of one process: the real read path and route to home, without HTTP. Every read is checked. */
 final class GatewayNode {
+    /** Outlasts an election, so that writes are resent. */
+    static final Duration WRITE_TIMEOUT = Duration.ofSeconds(4);
+
     private static final Duration HOME_TIMEOUT = Duration.ofSeconds(2);
 
     /** Every document of one index, and the generation that answered. */
@@ -27,6 +34,7 @@ final class GatewayNode {
     private final String region;
     private final Checkers checkers;
     private final HomeClient home;
+    private final WriteSender writeSender;
     private final RegionReader reader;
     private int pendingReadCount;
 
@@ -34,11 +42,16 @@ final class GatewayNode {
         this.region = context.node().region();
         this.checkers = checkers;
         home = new RoutingHomeClient(context);
+        writeSender = new WriteSender(context, home);
         reader = RegionReadExecutor.start(context, home, context.loop());
     }
 
     int getPendingReadCount() {
         return pendingReadCount;
+    }
+
+    CompletableFuture<List<WriteResult>> sendWrites(List<WriteOperation> operations) {
+        return writeSender.sendRequest(new WriteRequest(operations), WRITE_TIMEOUT);
     }
 
     <R> CompletableFuture<R> callHome(Request<R> request) {

@@ -13,6 +13,7 @@ import dev.tidemark.home.consensus.LeadershipLostException;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.leader.LeaderService;
+import dev.tidemark.home.sequencer.CommittedReceipts;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.home.sequencer.ProposedRecords;
@@ -35,6 +36,9 @@ final class LogNode implements ReplicatedLog, DocumentReader {
     private static final int MAX_STEP_DOWN_DELAY_MS = 1_500;
     private static final int MAX_COMMIT_DELAY_MS = 5;
 
+    /** Holds the receipts of a few seconds, so that some resent requests find theirs evicted. */
+    private static final int MAX_RECEIPT_BYTES = 8 << 10;
+
     /** A node that lacks more entries than this may receive a checkpoint instead. */
     private static final int RETAINED_ENTRY_COUNT = 10;
 
@@ -48,6 +52,7 @@ final class LogNode implements ReplicatedLog, DocumentReader {
     private final HomeChannel channel;
     private final CommitTimeline timeline;
     private final LeaderService leaderService;
+    private final CommittedReceipts receipts = new CommittedReceipts(MAX_RECEIPT_BYTES);
     private final List<Append> appends = new ArrayList<>();
     private int appliedEntryCount;
 
@@ -124,6 +129,7 @@ final class LogNode implements ReplicatedLog, DocumentReader {
                         workers,
                         2,
                         new ProposedRecords(),
+                        receipts,
                         context.metrics()),
                 getApplied());
     }
@@ -188,6 +194,7 @@ final class LogNode implements ReplicatedLog, DocumentReader {
         }
         while (appliedEntryCount < history.getEntryCount()) {
             LogEntry entry = history.getEntry(appliedEntryCount++);
+            receipts.addEntry(entry);
             timeline.addBatch(process.getNanoTime(), entry.batch().lastSeqNo(), entry.cost());
             channel.append(entry.batch());
         }
@@ -197,6 +204,7 @@ final class LogNode implements ReplicatedLog, DocumentReader {
         appliedEntryCount = entryCount;
         AppliedState state = getApplied();
         channel.reset(new Checkpoint(state.tick(), state.catalog()), state.seqNo());
+        receipts.restartAfter(state.seqNo());
         timeline.restartAfter(process.getNanoTime(), state.seqNo());
     }
 

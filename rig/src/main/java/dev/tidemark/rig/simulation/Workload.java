@@ -18,7 +18,6 @@ import dev.tidemark.home.api.DrainNodeRequest;
 import dev.tidemark.home.api.ReseedRequest;
 import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.transport.Request;
 import java.time.Duration;
@@ -48,12 +47,14 @@ final class Workload {
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
+    private final WriteChecker writeChecker;
     private boolean writing = true;
     private long acknowledgedSeqNo;
 
     Workload(SimulatedCluster cluster) {
         this.cluster = cluster;
         random = cluster.getRandom();
+        writeChecker = new WriteChecker(cluster);
     }
 
     /** Loads the main index, and starts the writes and reads. */
@@ -131,11 +132,14 @@ final class Workload {
     }
 
     private void sendWrites(int count) {
+        writeChecker.checkNewRecords();
         List<WriteOperation> operations = new ArrayList<>();
+        List<String> sources = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             // Hot ids make a write race with the chunk that holds its document.
             String id = "d" + random.nextInt(random.nextInt(3) == 0 ? HOT_ID_COUNT : ID_COUNT);
-            String source = "{\"price\":" + random.nextInt(1_000_000) + "}";
+            String source = writeChecker.createSource();
+            sources.add(source);
             WriteOperation.Type type = Scenario.selectElement(random, WRITE_TYPES);
             String body = switch (type) {
                 case INDEX, CREATE -> source;
@@ -144,10 +148,12 @@ final class Workload {
             };
             operations.add(new WriteOperation(type, selectIndexName(), id, body.getBytes(UTF_8), null));
         }
-        if (count > 0) {
-            callHome(new WriteRequest(operations)).thenAccept(response -> {
+        List<GatewayNode> gateways = SimulatedCluster.listGateways(cluster.listNodes());
+        if (count > 0 && !gateways.isEmpty()) {
+            Scenario.selectElement(random, gateways).sendWrites(operations).thenAccept(results -> {
                 for (int i = 0; i < count; i++) {
-                    checkSaved(operations.get(i), response.results().get(i));
+                    checkSaved(operations.get(i), results.get(i));
+                    writeChecker.checkResult(sources.get(i), results.get(i));
                 }
             });
         }

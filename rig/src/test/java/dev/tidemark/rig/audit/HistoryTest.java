@@ -187,6 +187,7 @@ class HistoryTest {
 
     static Stream<Case> listUnknownOutcomeCases() {
         DocumentState third = new DocumentState(true, 3, 30, 3, 3);
+        DocumentState overwritten = new DocumentState(true, 4, 40, 3, 3);
         return Stream.of(
                 createCase("never saved", s -> s.addUnsaved(INDEX, 503).addGet(90, SECOND)),
                 createCase(
@@ -199,6 +200,31 @@ class HistoryTest {
                                 .addGet(90, SECOND)
                                 .addTotals(95, 0, 0)
                                 .addGet(99, ABSENT)),
+                createCase(
+                        "saved after a write within its timeout",
+                        s -> s.addUnsaved(INDEX, 503)
+                                .advanceClock(29_000)
+                                .addWrite(INDEX, 0, 200, 30, 3)
+                                .addGet(40, overwritten)),
+                createCase(
+                        "saved after a write past its timeout",
+                        s -> s.addUnsaved(INDEX, 503)
+                                .advanceClock(31_000)
+                                .addWrite(INDEX, 0, 200, 30, 3)
+                                .addGet(40, overwritten),
+                        Promise.EXACT_DOCUMENTS),
+                createCase(
+                        "saved before a write past its timeout",
+                        s -> s.addUnsaved(INDEX, 503)
+                                .advanceClock(31_000)
+                                .addGet(28, SECOND)
+                                .addWrite(INDEX, 0, 200, 30, 4)),
+                createCase(
+                        "saved late without a response",
+                        s -> s.addUnsaved(INDEX, 0)
+                                .advanceClock(31_000)
+                                .addWrite(INDEX, 0, 200, 30, 3)
+                                .addGet(40, overwritten)),
                 createCase(
                         "saved twice",
                         s -> s.addUnsaved(INDEX, 503).addWrite(INDEX, 0, 200, 50, 5),

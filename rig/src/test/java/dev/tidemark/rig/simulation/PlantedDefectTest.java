@@ -15,6 +15,8 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.api.WriteDelivery;
+import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.transport.Lane;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ class PlantedDefectTest {
                 describeDefect("chunks share the live lane", "I7", SharedLane::new),
                 describeDefect("a region reports ready too soon", "I8", PlantedDefectTest::reportReadyTooSoon),
                 describeDefect("a relay trusts its own disk", "I9", PlantedDefectTest::forgetPeerRegisters),
+                describeDefect("a resent write is not marked", "I10", PlantedDefectTest::omitUnconfirmedAttempts),
                 describeDefect(
                         "no candidate reaches the relays", "convergence", PlantedDefectTest::withholdCandidates));
     }
@@ -78,6 +81,17 @@ class PlantedDefectTest {
         return replaceChunkRecords(records -> records.map(record -> record instanceof DocumentRecord.Put put
                 ? new DocumentRecord.Put(1, put.indexId(), put.id(), 1, put.source())
                 : record));
+    }
+
+    private static Defect omitUnconfirmedAttempts() {
+        return replaceMessages(
+                WriteRequest.class,
+                request -> request.delivery() == null
+                        ? request
+                        : request.withDelivery(new WriteDelivery(
+                                request.delivery().requestId(),
+                                request.delivery().attempt(),
+                                List.of())));
     }
 
     private static Defect omitTombstones() {

@@ -1,0 +1,191 @@
+/*
+ * One write that a gateway resends across leaders (WriteSender, WriteDeduplicator, CommittedReceipts).
+ *
+ * The gateway addresses each transmission to one committed epoch, and lists the epochs of its unconfirmed ones. It may
+ * abandon a transmission at any time, which can still arrive later, at any leader. A deposed leader keeps running, but
+ * commits nothing. A new leader commits or discards the records that its predecessor had sequenced. A leader can lose
+ * its receipts, and knows if it has. The write may be refused at any evaluation: after a commit, like a version
+ * conflict, or at once, like an overload.
+ *
+ * Checked: the write is committed at most once; exactly once if it was reported as saved; never if it was reported as
+ * refused; and it is not sequenced after the gateway's timeout has ended.
+ *
+ * Parameters: EPOCHS leaders; SENDS transmissions. The model assumes that a deadline on the leader's clock passes no
+ * later than the gateway's timeout ends.
+ *
+ * Each flag removes one rule:
+ *   NO_EPOCH_CHECK     a leader executes a transmission that is addressed to another epoch
+ *   NO_RECEIPTS        a leader ignores the committed receipts
+ *   NO_COVERAGE_CHECK  a lost receipt counts as no receipt
+ *   NO_HISTORY_CHECK   a leader answers although an unconfirmed transmission went to a later epoch
+ *   NO_RUNNING_TABLE   a resent request does not join its running transmission
+ *   NO_RESENT_TABLE    a leader forgets its answer to a resent request before the deadline
+ *   QUEUE_EXPIRED      a first transmission that arrives after its deadline runs, so that a resent one can join it
+ *   NO_DEADLINE        a leader sequences a write after its deadline
+ */
+#ifndef EPOCHS
+#define EPOCHS 3
+#endif
+#ifndef SENDS
+#define SENDS 3
+#endif
+
+mtype = { NONE, QUEUED, SEQUENCED, REFUSING, SAVED, REFUSED, UNKNOWN };
+#define IS_RUNNING(state) (state == QUEUED || state == SEQUENCED || state == REFUSING)
+#define NO_SEND 255
+
+/* The state is that of the execution which the transmission started at the leader of executor. */
+typedef Transmission {
+  byte epoch; byte unconfirmed_epochs; bool in_transit; byte executor; mtype state = NONE; byte answered_by = NO_SEND
+};
+Transmission sends[SENDS];
+
+typedef Leader { bool expired; bool has_receipt; bool lost_receipts; byte resent_execution = NO_SEND };
+Leader leaders[EPOCHS];
+
+byte current_epoch;
+byte send_count;
+byte unconfirmed_epochs;  /* a bit for each epoch */
+bool waiting;             /* for the answer to the last transmission */
+bool timed_out;
+mtype reported = NONE;
+byte commit_count;
+
+inline choose(variable, maximum) {
+  variable = 0;
+  do
+  :: variable < maximum -> variable++
+  :: break
+  od
+}
+
+inline commit_record(s) {
+  commit_count++;
+  leaders[current_epoch].has_receipt = true;
+  sends[s].state = SAVED
+}
+
+inline execute_resent_request(s, e) {
+#ifndef NO_RUNNING_TABLE
+  for (i : 0 .. SENDS - 1) {
+    if
+    :: sends[i].executor == e && IS_RUNNING(sends[i].state) -> sends[s].answered_by = i
+    :: else
+    fi
+  }
+#endif
+  if
+  :: sends[s].answered_by == s ->
+     sends[s].state = QUEUED;
+#ifndef NO_RECEIPTS
+     sends[s].state = (leaders[e].has_receipt && !leaders[e].lost_receipts -> SAVED : sends[s].state);
+#endif
+#ifndef NO_COVERAGE_CHECK
+     sends[s].state = (leaders[e].lost_receipts -> UNKNOWN : sends[s].state);
+#endif
+  :: else
+  fi;
+#ifndef NO_RESENT_TABLE
+  leaders[e].resent_execution = sends[s].answered_by
+#endif
+}
+
+inline receive_transmission(s, e) {
+  sends[s].executor = e;
+  sends[s].answered_by = s;
+  if
+#ifndef NO_HISTORY_CHECK
+  :: sends[s].unconfirmed_epochs >> (e + 1) != 0 -> sends[s].state = UNKNOWN
+#endif
+#ifndef QUEUE_EXPIRED
+  :: sends[s].unconfirmed_epochs == 0 && leaders[e].expired -> sends[s].state = REFUSED
+#endif
+  :: else ->
+     if
+     :: leaders[e].resent_execution != NO_SEND -> sends[s].answered_by = leaders[e].resent_execution
+     :: leaders[e].resent_execution == NO_SEND && sends[s].unconfirmed_epochs == 0 -> sends[s].state = QUEUED
+     :: else -> execute_resent_request(s, e)
+     fi
+  fi;
+  if
+  :: sends[s].state == QUEUED -> sends[s].state = REFUSED  /* overload */
+  :: true
+  fi
+}
+
+inline advance_transmission(s) {
+  e = sends[s].executor;
+  if
+  :: sends[s].in_transit ->
+     sends[s].in_transit = false;
+#ifdef NO_EPOCH_CHECK
+     choose(e, current_epoch);
+#else
+     e = sends[s].epoch;
+#endif
+     receive_transmission(s, e)
+  :: sends[s].state == QUEUED -> sends[s].state = REFUSING
+#ifdef NO_DEADLINE
+  :: sends[s].state == QUEUED ->
+#else
+  :: sends[s].state == QUEUED && !leaders[e].expired ->
+#endif
+     assert(!timed_out);
+     sends[s].state = SEQUENCED
+  :: sends[s].state == SEQUENCED && e == current_epoch -> commit_record(s)
+  :: sends[s].state == REFUSING && e == current_epoch -> sends[s].state = REFUSED
+  :: leaders[e].resent_execution == s && leaders[e].expired && !IS_RUNNING(sends[s].state) ->
+     leaders[e].resent_execution = NO_SEND
+  :: else
+  fi
+}
+
+inline elect_leader() {
+  for (i : 0 .. SENDS - 1) {
+    if
+    :: sends[i].state == SEQUENCED && sends[i].executor == current_epoch -> commit_count++
+    :: true
+    fi
+  }
+  current_epoch++;
+  leaders[current_epoch].has_receipt = commit_count > 0
+}
+
+inline advance_gateway() {
+  s = (waiting -> sends[send_count - 1].answered_by : NO_SEND);
+  if
+  :: !waiting && send_count < SENDS ->
+     choose(sends[send_count].epoch, current_epoch);
+     sends[send_count].unconfirmed_epochs = unconfirmed_epochs;
+     sends[send_count].in_transit = true;
+     send_count++;
+     waiting = true
+  :: waiting ->
+     unconfirmed_epochs = unconfirmed_epochs | (1 << sends[send_count - 1].epoch);
+     waiting = false
+  :: s != NO_SEND && !IS_RUNNING(sends[s].state) -> reported = sends[s].state
+  :: true ->
+     for (i : 0 .. EPOCHS - 1) { leaders[i].expired = true }
+     timed_out = true;
+     reported = UNKNOWN
+  fi
+}
+
+active proctype System() {
+  byte s, e, i;
+  do
+  :: atomic {
+       if
+       :: reported == NONE -> advance_gateway()
+       :: send_count > 0 -> choose(s, send_count - 1); advance_transmission(s)
+       :: current_epoch < EPOCHS - 1 -> elect_leader()
+       :: choose(e, current_epoch); leaders[e].expired = true
+       :: choose(e, current_epoch); leaders[e].lost_receipts = true
+       fi;
+       assert(commit_count <= 1);
+       assert(reported != SAVED || commit_count == 1);
+       assert(reported != REFUSED || commit_count == 0);
+       s = 0; e = 0; i = 0
+     }
+  od
+}
