@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One alternative of a {@link DateFormat} other than an epoch number: a named format or a pattern. Thread-safe. */
 final class CalendarFormat implements DateFormat.Alternative {
-    /** The root locale's names, with a region whose weeks are those of ISO 8601. */
-    private static final Locale ISO_WEEK_LOCALE = Locale.forLanguageTag("und-u-rg-dezzzz");
+    /** The root locale's names, with a region whose weeks are those of ISO 8601. The JDK's {@code rg} extension is not thread-safe. */
+    private static final Locale ISO_WEEK_LOCALE = Locale.of("", "DE");
+
+    /** A longer number is left to an epoch format. */
+    private static final int MAX_YEAR_WIDTH = 5;
 
     private static final String ISO_PATTERN = "uuuu-MM-dd'T'HH:mm:ss.SSSXXX";
     private static final String UTC_SECONDS_TEMPLATE = "0000-00-00T00:00:00Z";
@@ -89,17 +92,12 @@ final class CalendarFormat implements DateFormat.Alternative {
         printer = compilePattern(namedPattern == null ? name : namedPattern);
         checksLetters = namedPattern == null && indexingVersion >= 2;
         zoneRequired = !optionalTime && namedPattern != null && namedPattern.endsWith("X");
-        DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder();
         if (optionalTime) {
             parser = createIsoParser();
-        } else if (baseName.equals("date_time")) {
-            parser = indexingVersion >= 2
-                    ? appendZone(builder.parseCaseInsensitive().append(DateTimeFormatter.ISO_LOCAL_DATE_TIME))
-                    : DateTimeFormatter.ISO_OFFSET_DATE_TIME;
-        } else if (namedPattern != null && zoneRequired && indexingVersion >= 2) {
-            parser = appendZone(builder.appendPattern(namedPattern.replace("X", "")));
+        } else if (namedPattern != null && indexingVersion >= 2) {
+            parser = createNamedParser(namedPattern);
         } else {
-            parser = printer;
+            parser = baseName.equals("date_time") ? DateTimeFormatter.ISO_OFFSET_DATE_TIME : printer;
         }
     }
 
@@ -239,9 +237,35 @@ final class CalendarFormat implements DateFormat.Alternative {
         }
     }
 
+    /** Returns a parser for a named format. Its fraction has any length, and only a strict one needs leading zeros. */
+    private DateTimeFormatter createNamedParser(String printedPattern) {
+        boolean optionalSeconds = printedPattern.equals(ISO_PATTERN);
+        String pattern =
+                printedPattern.replace("X", "").replace(".SSS", "").replace(":ss", optionalSeconds ? "[:ss[" : ":ss");
+        DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+        if (name.startsWith("strict_") || name.startsWith("basic_")) {
+            builder.appendPattern(pattern);
+        } else {
+            builder.appendValue(ChronoField.YEAR, 1, MAX_YEAR_WIDTH, SignStyle.NORMAL)
+                    .appendPattern(
+                            name.equals("date")
+                                    ? "[-M[-d]]"
+                                    : pattern.substring("uuuu".length()).replaceAll("([MdHms])\\1", "$1"));
+        }
+        if (printedPattern.contains(".SSS")) {
+            builder.appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true);
+        }
+        if (optionalSeconds) {
+            builder.optionalEnd().optionalEnd();
+        }
+        return zoneRequired
+                ? appendZone(builder)
+                : builder.toFormatter(Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
+    }
+
     /** Returns a parser of ISO 8601 in which everything after the year is optional. */
     private DateTimeFormatter createIsoParser() {
-        int maxYearWidth = indexingVersion >= 2 ? 5 : 9;
+        int maxYearWidth = indexingVersion >= 2 ? MAX_YEAR_WIDTH : 9;
         int minWidth = strictIso ? 2 : 1;
         DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder()
                 .appendValue(ChronoField.YEAR, strictIso ? 4 : 1, strictIso ? 4 : maxYearWidth, SignStyle.NORMAL);

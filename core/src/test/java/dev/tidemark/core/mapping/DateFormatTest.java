@@ -2,12 +2,22 @@ package dev.tidemark.core.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DateFormatTest {
     /** A numeric offset takes the general parser. Every field is sometimes out of range. */
@@ -26,6 +36,34 @@ class DateFormatTest {
                 + (withMillis ? String.format(Locale.ROOT, ".%03d", random.nextInt(1_000)) : "");
 
         assertThat(parseMillis(time + "Z")).isEqualTo(parseMillis(time + "+00:00"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "date, 2024-3-5, 2024-03-05T00:00:00Z",
+        "date, 2024-03, 2024-03-01T00:00:00Z",
+        "date_time, 2024-3-5T6:07+01:00, 2024-03-05T05:07:00Z",
+        "date_time_no_millis, 2024-3-5T6:7:8Z, 2024-03-05T06:07:08Z",
+        "strict_date_hour_minute_second_millis, 2024-03-05T06:07:08.1, 2024-03-05T06:07:08.100Z",
+        "basic_date_time, 20240305T060708.123456Z, 2024-03-05T06:07:08.123Z",
+        "year||epoch_second, 200000000, 1976-05-03T19:33:20Z"
+    })
+    void acceptsUnpaddedNumbersAndAnyFractionInNamedFormats(String format, String text, Instant expected) {
+        assertThat(DateFormat.parseFormat(format).parseMillis(text, false, ZoneOffset.UTC))
+                .isEqualTo(expected.toEpochMilli());
+    }
+
+    @Test
+    void parsesWeeksOnSeveralThreads() throws Exception {
+        DateFormat format = DateFormat.parseFormat("YYYY-'W'ww");
+        long expectedMillis = Instant.parse("2021-01-04T00:00:00Z").toEpochMilli();
+        Callable<Boolean> task = () -> IntStream.range(0, 5_000)
+                .allMatch(_ -> format.parseMillis("2021-W01", false, ZoneOffset.UTC) == expectedMillis);
+        try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
+            for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(4, task))) {
+                assertThat(result.get()).isTrue();
+            }
+        }
     }
 
     private static Optional<Long> parseMillis(String text) {
