@@ -116,6 +116,7 @@ final class Node implements AutoCloseable {
         new JvmThreadMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new FileDescriptorMetrics().bindTo(registry);
+        ThreadCpuMetrics.registerMeters(registry);
         new UptimeMetrics().bindTo(registry);
         new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
         LogbackMetrics logMetrics = new LogbackMetrics();

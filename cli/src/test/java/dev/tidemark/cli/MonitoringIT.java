@@ -69,6 +69,8 @@ class MonitoringIT {
                         "\ntidemark_relay_wan_bytes_total{lane=\"bulk\"}",
                         "\ntidemark_transport_sent_bytes_total{lane=\"control\",peer_region=\"us-east\"}",
                         "\ntidemark_transport_inbound_queue_bytes{lane=\"live\",role=\"index\"}",
+                        "\ntidemark_index_cpu_seconds_total{class=\"apply\"} ",
+                        "\ntidemark_thread_cpu_seconds_total{class=\"jit\"} ",
                         "\ntidemark_search_queue_size ")
                 .doesNotContain("tidemark_http_");
         assertThat(sendGet("/metrics?node=absent").describe()).contains("404", "no such node [absent]");

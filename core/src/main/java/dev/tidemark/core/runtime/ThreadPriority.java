@@ -15,9 +15,6 @@ public final class ThreadPriority {
     /** Linux weighs nice 9 at 137 and nice 0 at 1024: such a thread gets 13% of the time of each normal one. */
     private static final int BULK_NICE_VALUE = 9;
 
-    /** Weighs 423: three times as much as bulk work, and 41% of a normal thread. */
-    private static final int OVERLOAD_NICE_VALUE = 4;
-
     private static final int PRIO_PROCESS = 0;
     private static final int CALLING_THREAD = 0;
 
@@ -25,27 +22,15 @@ public final class ThreadPriority {
 
     /** Returns a factory whose threads lower their priority when they start. */
     public static ThreadFactory createBulkFactory(ThreadFactory threads) {
-        return createFactory(threads, BULK_NICE_VALUE);
-    }
-
-    /** Returns a factory whose threads rank below normal threads and above those of bulk work. */
-    public static ThreadFactory createOverloadFactory(ThreadFactory threads) {
-        return createFactory(threads, OVERLOAD_NICE_VALUE);
-    }
-
-    /** Applies to the calling thread and the threads that it starts later. Only Linux has a nice value per thread. */
-    public static void lowerCurrentThread() {
-        setNiceValue(BULK_NICE_VALUE);
-    }
-
-    private static ThreadFactory createFactory(ThreadFactory threads, int niceValue) {
         return worker -> threads.newThread(() -> {
-            setNiceValue(niceValue);
+            lowerCurrentThread();
             worker.run();
         });
     }
 
-    private static void setNiceValue(int niceValue) {
+    /** Applies to the calling thread and the threads that it starts later. Only Linux has a nice value per thread. */
+    public static void lowerCurrentThread() {
+
         if (!System.getProperty("os.name", "").equals("Linux")) {
             return;
         }
@@ -55,8 +40,8 @@ public final class ThreadPriority {
                     linker.defaultLookup().findOrThrow("setpriority"),
                     FunctionDescriptor.of(
                             ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
-            if ((int) setPriority.invokeExact(PRIO_PROCESS, CALLING_THREAD, niceValue) != 0) {
-                LOG.debug("setpriority did not change the nice value to {}", niceValue);
+            if ((int) setPriority.invokeExact(PRIO_PROCESS, CALLING_THREAD, BULK_NICE_VALUE) != 0) {
+                LOG.debug("setpriority did not change the nice value to {}", BULK_NICE_VALUE);
             }
         } catch (Throwable e) {
             LOG.warn("Bulk work runs at normal priority, because setpriority is unavailable: {}", e.toString());

@@ -26,6 +26,7 @@ import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.index.IndexRole;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.ShardViews;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
@@ -128,7 +129,8 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 loop,
                 random,
                 simulated.metrics());
-        service = ShardSearchService.start(context, this);
+        service = ShardSearchService.start(
+                context, this, IndexRole.createScheduler(context).getReadQueue());
         operations = new ReadOperations(context, this, task -> {
             workerTaskCount.incrementAndGet();
             task.run();

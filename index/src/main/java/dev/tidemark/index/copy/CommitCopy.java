@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.lucene.index.CorruptIndexException;
 import org.jspecify.annotations.Nullable;
@@ -38,20 +39,23 @@ import org.slf4j.LoggerFactory;
  * imported.
  */
 public final class CommitCopy {
-    /** The largest part of a file that one request may ask for. */
-    public static final int MAX_CHUNK_BYTES = 1 << 20;
+    /** The largest part of a file that one request may ask for. G1 allocates 512 KB or more in the old generation. */
+    public static final int MAX_CHUNK_BYTES = 256 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(CommitCopy.class);
-    private static final int CHUNKS_IN_FLIGHT = 8;
+    private static final int CHUNKS_IN_FLIGHT = 16;
 
-    /** At most 40 MB/s, which exceeds the growth of a shard and leaves both nodes their CPU. */
-    private static final Duration PREFETCH_CHUNK_INTERVAL = Duration.ofMillis(25);
+    /** A prefetch requests one chunk in this time, or 26 MB/s, which exceeds the growth of a shard. */
+    private static final Duration PACED_CHUNK_INTERVAL = Duration.ofMillis(10);
+
+    /** The chunks per interval after the prefetch, for a generation that does not serve. Searches share the link. */
+    private static final int BACKGROUND_CHUNKS_IN_FLIGHT = 2;
 
     private static final Duration PREFETCH_POLL_INTERVAL = Duration.ofSeconds(2);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    /** What all copies of a node share. */
-    public record Environment(Endpoint endpoint, Executor executor, IndexMetrics metrics) {}
+    /** {@code serving} tells whether the generation of the shard serves. */
+    public record Environment(Endpoint endpoint, Executor executor, IndexMetrics metrics, BooleanSupplier serving) {}
 
     private final Environment environment;
     private final TaskScope replicaScope;
@@ -113,7 +117,7 @@ public final class CommitCopy {
         return prefetching;
     }
 
-    /** Continues at full speed, to the exact commit that the peer now has. */
+    /** Continues to the exact commit that the peer now has. */
     public void endPrefetch() {
         prefetching = false;
         pollDescription();
@@ -199,7 +203,8 @@ public final class CommitCopy {
     }
 
     private void requestChunks(Commit commit) {
-        while (chunksInFlight < (prefetching ? 1 : CHUNKS_IN_FLIGHT) && !remainingFiles.isEmpty()) {
+        int maxChunkCount = prefetching ? 1 : isPaced() ? BACKGROUND_CHUNKS_IN_FLIGHT : CHUNKS_IN_FLIGHT;
+        while (chunksInFlight < maxChunkCount && !remainingFiles.isEmpty()) {
             CommitFile file = remainingFiles.element();
             int length = (int) Math.min(MAX_CHUNK_BYTES, file.length() - nextOffset);
             FileChunkRequest request =
@@ -232,13 +237,21 @@ public final class CommitCopy {
         };
         scope.submitAction(environment.executor(), write, () -> {
             environment.metrics().copiedBytes().increment(request.length());
-            chunksInFlight--;
-            if (prefetching) {
-                scope.scheduleTask(PREFETCH_CHUNK_INTERVAL, () -> requestChunks(commit));
-            } else {
+            Runnable releaseChunk = () -> {
+                chunksInFlight--;
                 requestChunks(commit);
+            };
+            if (isPaced()) {
+                scope.scheduleTask(
+                        PACED_CHUNK_INTERVAL.multipliedBy(request.length()).dividedBy(MAX_CHUNK_BYTES), releaseChunk);
+            } else {
+                releaseChunk.run();
             }
         });
+    }
+
+    private boolean isPaced() {
+        return prefetching || !environment.serving().getAsBoolean();
     }
 
     private void endLease() {

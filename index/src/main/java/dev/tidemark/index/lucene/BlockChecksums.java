@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.runtime.CpuScheduler;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,6 +44,7 @@ public final class BlockChecksums {
         byte[] buffer = BUFFER.get();
         CRC32 fileChecksum = new CRC32();
         for (int block = 0; block < checksums.length; block++) {
+            CpuScheduler.yieldCpu();
             checksums[block] = computeChecksum(block, buffer);
             // The footer ends with the checksum of the bytes that precede it.
             long remainingBytes = file.length() - Long.BYTES - ((long) block << BLOCK_SHIFT);

@@ -6,6 +6,8 @@ import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.memory.SpillFile;
 import dev.tidemark.index.memory.Vocabularies;
+import dev.tidemark.index.runtime.CpuScheduler;
+import dev.tidemark.index.runtime.TaskScope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -28,6 +31,7 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +56,7 @@ final class BufferedIndex {
     private final IndexWriter writer;
     private final Schema schema;
     private final IOSupplier<DirectoryReader> readerOpener;
+    private final IOConsumer<TaskScope.Action> flushRunner;
     private final Consumer<List<LeafReader>> segmentWarmer;
     private final BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed;
 
@@ -71,12 +76,14 @@ final class BufferedIndex {
             IndexWriter writer,
             Schema schema,
             IOSupplier<DirectoryReader> readerOpener,
+            IOConsumer<TaskScope.Action> flushRunner,
             Consumer<List<LeafReader>> segmentWarmer,
             BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed)
             throws IOException {
         this.writer = writer;
         this.schema = schema;
         this.readerOpener = readerOpener;
+        this.flushRunner = flushRunner;
         this.segmentWarmer = segmentWarmer;
         this.onUnindexed = onUnindexed;
         buffer = createBuffer(true);
@@ -86,6 +93,7 @@ final class BufferedIndex {
 
     /** Waits for the previous flush if the buffer exceeds {@code maxBufferBytes} before that has ended. */
     void applyRecord(DocumentRecord record, boolean absent, long maxBufferBytes) throws IOException {
+        CpuScheduler.yieldCpu();
         Term id = StoredDocuments.createIdTerm(record.id());
         int docId = buffer.findLiveDocId(id.bytes(), IdFilter.hashId(id.bytes()));
         if (docId >= 0) {
@@ -195,7 +203,9 @@ final class BufferedIndex {
         flush = CompletableFuture.supplyAsync(
                 () -> {
                     try (Closeable _ = flushed::deleteSpillFile) {
-                        return writeChanges(flushedDeletions, documents);
+                        AtomicReference<DirectoryReader> reader = new AtomicReference<>();
+                        flushRunner.accept(() -> reader.set(writeChanges(flushedDeletions, documents)));
+                        return reader.get();
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
@@ -209,6 +219,7 @@ final class BufferedIndex {
             segment.ensureIdFilter();
         }
         for (Deletion deletion : flushedDeletions) {
+            CpuScheduler.yieldCpu();
             // The doc id is void if the segment has been merged. A deletion by term cannot reach the id's new document,
             // because addIndexes applies such deletions first.
             if (writer.tryDeleteDocument(deletion.segment().openBaseReader(), deletion.docId()) < 0) {

@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.index.runtime.CpuScheduler;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.codecs.CodecUtil;
@@ -30,6 +31,7 @@ final class BufferedRecordFile {
                 Bits liveDocs = leaf.getLiveDocs();
                 for (int docId = 0; docId < leaf.maxDoc(); docId++) {
                     if (liveDocs == null || liveDocs.get(docId)) {
+                        CpuScheduler.yieldCpu();
                         DocumentRecord.Put put = documents.readPut(docId, 0);
                         output.writeLong(put.seqNo());
                         output.writeString(put.id());
@@ -50,6 +52,7 @@ final class BufferedRecordFile {
             CodecUtil.checksumEntireFile(input);
             CodecUtil.checkHeader(input, FORMAT_NAME, FORMAT_VERSION, FORMAT_VERSION);
             for (int remainingCount = input.readVInt(); remainingCount > 0; remainingCount--) {
+                CpuScheduler.yieldCpu();
                 long seqNo = input.readLong();
                 String id = input.readString();
                 long version = input.readLong();

@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.runtime.CpuScheduler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,8 @@ import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.StandardDirectoryReader;
+import org.apache.lucene.store.BufferedChecksumIndexInput;
+import org.apache.lucene.store.ChecksumIndexInput;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
@@ -29,6 +32,7 @@ import org.apache.lucene.util.StringHelper;
  */
 final class CommitFiles {
     private static final long NO_GENERATION = -1;
+    private static final int VERIFICATION_BUFFER_BYTES = 64 << 10;
 
     private CommitFiles() {}
 
@@ -79,11 +83,25 @@ final class CommitFiles {
         long byteCount = 0;
         for (String name : listFiles(directory)) {
             try (IndexInput input = directory.openInput(name, IOContext.READONCE)) {
-                CodecUtil.checksumEntireFile(input);
+                verifyChecksum(input);
                 byteCount += input.length();
             }
         }
         return byteCount;
+    }
+
+    private static void verifyChecksum(IndexInput file) throws IOException {
+        // This call rejects a file that is too short for a footer.
+        CodecUtil.retrieveChecksum(file);
+        file.seek(0);
+        ChecksumIndexInput input = new BufferedChecksumIndexInput(file);
+        long footerOffset = file.length() - CodecUtil.footerLength();
+        byte[] buffer = new byte[(int) Math.min(footerOffset, VERIFICATION_BUFFER_BYTES)];
+        while (input.getFilePointer() < footerOffset) {
+            CpuScheduler.yieldCpu();
+            input.readBytes(buffer, 0, (int) Math.min(buffer.length, footerOffset - input.getFilePointer()));
+        }
+        CodecUtil.checkFooter(input);
     }
 
     private static SegmentCommitInfo writeDeletions(SegmentInfo info, LeafReader segment, Directory target)

@@ -1,6 +1,7 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.index.runtime.CpuScheduler;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Terms;
@@ -25,6 +26,7 @@ final class IdFilter {
         words = new long[Math.min(segment.maxDoc() / IDS_PER_WORD + 1, MAX_WORD_COUNT)];
         TermsEnum ids = Terms.getTerms(segment, StoredDocuments.ID_FIELD).iterator();
         for (BytesRef id = ids.next(); id != null; id = ids.next()) {
+            CpuScheduler.yieldCpu();
             int hash = hashId(id);
             words[getWordIndex(hash)] |= computeMask(hash);
         }

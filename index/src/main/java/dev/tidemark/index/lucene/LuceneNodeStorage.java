@@ -2,8 +2,8 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.index.runtime.BulkExecutor;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.TaskRunner;
 import dev.tidemark.index.store.DiskPressure;
 import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.index.store.ShardStorage;
@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,7 +42,7 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final AtomicInteger backfillCount = new AtomicInteger();
     private final AtomicInteger verificationEpoch = new AtomicInteger();
 
-    private volatile Supplier<BulkExecutor.Throttle> throttleFactory = () -> () -> {};
+    private volatile TaskRunner taskRunner = (_, _, action) -> action.run();
     private volatile SegmentWarmer segmentWarmer = (_, _) -> {};
 
     /** Guarded by this. */
@@ -120,14 +119,13 @@ public final class LuceneNodeStorage implements NodeStorage {
         this.segmentWarmer = segmentWarmer;
     }
 
-    /** Sets the source of the throttle of each flush and merge of a backfill. */
-    public void setThrottleFactory(Supplier<BulkExecutor.Throttle> throttleFactory) {
-        this.throttleFactory = throttleFactory;
+    /** Sets the scheduler of flushes and merges. */
+    public void setTaskRunner(TaskRunner taskRunner) {
+        this.taskRunner = taskRunner;
     }
 
-    /** Returns a directory for the output of the calling thread, which is limited as bulk work. */
-    Directory throttleOutput(Directory directory) {
-        return new ThrottledDirectory(directory, throttleFactory.get());
+    TaskRunner getTaskRunner() {
+        return taskRunner;
     }
 
     void warmSegments(ShardId shard, List<LeafReader> segments) {

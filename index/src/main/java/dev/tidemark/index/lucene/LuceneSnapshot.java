@@ -3,6 +3,7 @@ package dev.tidemark.index.lucene;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
+import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.store.Snapshot;
 import java.io.IOException;
@@ -133,6 +134,7 @@ public final class LuceneSnapshot implements Snapshot {
             if (byteCount >= maxBytes && hash != previousHash) {
                 return new Scan(new HashRange(range.start(), hash), documents);
             }
+            CpuScheduler.yieldCpu();
             previousHash = hash;
             postings = ids.postings(postings, PostingsEnum.NONE);
             while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {

@@ -5,6 +5,8 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.runtime.WorkClass;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
 import java.io.IOException;
@@ -92,7 +94,7 @@ final class LuceneWriter implements ShardWriter {
                 schema,
                 mergePolicy,
                 node.getMergeSpace(),
-                output -> backfilling ? node.throttleOutput(output) : output,
+                this::runTask,
                 segment -> warmSegments(List.of(segment)),
                 failure -> {
                     if (!destroyed.get()) {
@@ -206,6 +208,11 @@ final class LuceneWriter implements ShardWriter {
         }
     }
 
+    /** The flushes and merges of a backfill have its priority. */
+    private void runTask(WorkClass liveClass, TaskScope.Action action) throws IOException {
+        node.getTaskRunner().runTask(shard, backfilling ? WorkClass.MAINTENANCE : liveClass, action);
+    }
+
     private void warmSegments(List<LeafReader> segments) {
         node.warmSegments(shard, segments);
     }
@@ -219,6 +226,7 @@ final class LuceneWriter implements ShardWriter {
                     writer,
                     schema,
                     () -> trackReader(node.getMappingBudget().reserveMappings(DirectoryReader.open(writer))),
+                    flush -> runTask(WorkClass.APPLY, flush),
                     this::warmSegments,
                     this::reportUnindexed);
         }

@@ -1,11 +1,11 @@
 package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.core.runtime.ThreadPriority;
+import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.runtime.WorkClass;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.IndexCommit;
 import org.apache.lucene.index.IndexDeletionPolicy;
@@ -22,20 +22,25 @@ final class WriterConfigs {
     /** Lucene stalls the flushes of a shard that has this many merges, running or waiting for disk space. */
     private static final int MAX_MERGE_COUNT = 16 + Runtime.getRuntime().availableProcessors() / 2;
 
+    /** Runs a merge on the calling thread, as work of a class. */
+    interface MergeRunner {
+        void runMerge(WorkClass workClass, TaskScope.Action merge) throws IOException;
+    }
+
     private WriterConfigs() {}
 
     static IndexWriterConfig createConfig(
             Schema schema,
             MergePolicy mergePolicy,
             MergeSpace mergeSpace,
-            UnaryOperator<Directory> wrapMergeOutput,
+            MergeRunner mergeRunner,
             IndexWriter.IndexReaderWarmer mergeWarmer,
             Consumer<Throwable> onMergeFailure) {
         return new IndexWriterConfig(schema.getAnalyzer())
                 .setCodec(new MergeCodec())
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(mergePolicy)
-                .setMergeScheduler(new BackgroundMergeScheduler(mergeSpace, wrapMergeOutput, onMergeFailure))
+                .setMergeScheduler(new BackgroundMergeScheduler(mergeSpace, mergeRunner, onMergeFailure))
                 // With a warmer, the merge thread opens the new segment, and the next refresh need not read its files.
                 .setMergedSegmentWarmer(mergeWarmer)
                 .setMaxFullFlushMergeWaitMillis(0)
@@ -65,10 +70,10 @@ final class WriterConfigs {
         private final Consumer<Throwable> onFailure;
 
         private final MergeSpace space;
-        private final UnaryOperator<Directory> wrapOutput;
+        private final MergeRunner runner;
 
-        BackgroundMergeScheduler(MergeSpace space, UnaryOperator<Directory> wrapOutput, Consumer<Throwable> onFailure) {
-            this.wrapOutput = wrapOutput;
+        BackgroundMergeScheduler(MergeSpace space, MergeRunner runner, Consumer<Throwable> onFailure) {
+            this.runner = runner;
             this.space = space;
             this.onFailure = onFailure;
             // With fewer threads, Lucene would pause the largest merge, for whose disk space the others may be waiting.
@@ -87,20 +92,20 @@ final class WriterConfigs {
 
         @Override
         public Directory wrapForMerge(MergePolicy.OneMerge merge, Directory directory) {
-            return wrapOutput.apply(merge.segments.isEmpty() ? directory : super.wrapForMerge(merge, directory));
+            return new YieldingDirectory(merge.segments.isEmpty() ? directory : super.wrapForMerge(merge, directory));
         }
 
         @Override
         protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
             long byteCount = merge.estimatedMergeBytes;
             if (byteCount < LARGE_MERGE_BYTES) {
-                super.doMerge(source, merge);
+                runner.runMerge(WorkClass.APPLY, () -> super.doMerge(source, merge));
                 return;
             }
-            ThreadPriority.lowerCurrentThread();
+
             space.reserveBytes(byteCount, merge::isAborted);
             try {
-                super.doMerge(source, merge);
+                runner.runMerge(WorkClass.MAINTENANCE, () -> super.doMerge(source, merge));
             } finally {
                 space.releaseBytes(byteCount);
             }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.memory;
 
+import dev.tidemark.index.runtime.CpuScheduler;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -66,6 +67,7 @@ public final class TermSorter extends StringSorter {
         int[] targetIds = new int[termIds.length];
         long[] targetPrefixes = new long[termIds.length];
         for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+            CpuScheduler.yieldCpu();
             int[] sourceIds = termIds;
             long[] sourcePrefixes = prefixes;
             int[] starts = new int[BUCKET_COUNT + 1];

@@ -1,5 +1,6 @@
 package dev.tidemark.index.memory;
 
+import dev.tidemark.index.runtime.CpuScheduler;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.LongsRef;
@@ -122,6 +123,7 @@ final class TokenLog implements OccurrenceStore {
                 sorted[index] = new long[Math.min(SORTED_PAGE_LENGTH, totalCount - index * SORTED_PAGE_LENGTH)];
             }
             for (int docId = 0; docId < order.getDocCount(); docId++) {
+                CpuScheduler.yieldCpu();
                 distributeDocument(order.getSegmentDocId(docId), docId, termEnds, sorted);
             }
             return ordinal -> readRange(sorted, termStarts[ordinal], termEnds[sortedIds[ordinal]]);
@@ -130,6 +132,7 @@ final class TokenLog implements OccurrenceStore {
         private int[] countOccurrences() {
             int[] counts = new int[terms.getTermCount()];
             for (int index = 0; index < pages.length; index++) {
+                CpuScheduler.yieldCpu();
                 int[] entries = pages[index];
                 int entryCount = Math.min(PAGE_LENGTH, starts[endDocId] - index * PAGE_LENGTH);
                 for (int entry = 0; entry < entryCount; entry++) {

@@ -1,6 +1,5 @@
 package dev.tidemark.index.replica;
 
-import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.core.catalog.Generation;
@@ -12,7 +11,7 @@ import dev.tidemark.index.apply.StreamPosition;
 import dev.tidemark.index.backfill.Backfill;
 import dev.tidemark.index.backfill.ChunkSource;
 import dev.tidemark.index.backfill.LocalChunkSource;
-import dev.tidemark.index.runtime.StepExecutor;
+import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.BackfillProgress;
 import dev.tidemark.index.store.ShardWriter;
@@ -26,6 +25,10 @@ record ApplierFactory(
         ShardId shard,
         Generation generation,
         Supplier<RegionLink.View> viewSupplier) {
+    IndexExecutors getExecutors() {
+        return services.scheduler().getExecutors(shard);
+    }
+
     /** Returns the position at which generation 1 is empty and exact. */
     StreamPosition getInitialPosition() {
         return new StreamPosition(
@@ -59,27 +62,15 @@ record ApplierFactory(
                 ? null
                 : new Backfill(
                         createBackfillEnvironment(), scope, shard, selectSource(progress), writer, progress, empty);
-        ChannelClient channel = services.liveDelays()
-                .monitorClient(
-                        services.channel(),
-                        () -> (backfill == null || backfill.isPublished())
-                                && new RegionSnapshot(services.context().node(), viewSupplier.get()).isServed(shard));
-        // A catch-up, which needs tombstones, has no serving shard to yield to.
-        StepExecutor steps = new StepExecutor(
-                services.context().loop(),
-                services.executors(),
-                () -> backfill != null
-                        && !backfill.getProgress().isComplete()
-                        && !backfill.getProgress().needsTombstones());
-        ShardApplier.Environment environment = new ShardApplier.Environment(channel, steps, services.metrics());
+        ShardApplier.Environment environment =
+                new ShardApplier.Environment(services.channel(), getExecutors().live(), services.metrics());
         return new ShardApplier(
                 environment, scope, new ShardFilter(shard.indexId(), getRange()), writer, start, backfill, owner);
     }
 
     private Backfill.Environment createBackfillEnvironment() {
         long chunkBytes = services.context().settings().get(IndexSettings.BACKFILL_CHUNK_BYTES);
-        return new Backfill.Environment(
-                services.executors().bulk(), Math.clamp(chunkBytes, 1, 16 << 20), services.metrics());
+        return new Backfill.Environment(getExecutors().bulk(), Math.clamp(chunkBytes, 1, 16 << 20), services.metrics());
     }
 
     private ChunkSource selectSource(BackfillProgress progress) {

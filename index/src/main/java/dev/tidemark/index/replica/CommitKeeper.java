@@ -61,12 +61,12 @@ final class CommitKeeper {
     private long nextProgressCommitNanos;
     private long nextScrubNanos;
 
-    CommitKeeper(NodeServices services, TaskScope scope, ShardStorage storage) {
+    CommitKeeper(NodeServices services, TaskScope scope, ShardStorage storage, Executor executor) {
         this.scope = scope;
         this.storage = storage;
         loop = services.context().loop();
         random = services.context().random();
-        executor = services.executors().disk();
+        this.executor = executor;
         commitIntervalNanos =
                 services.context().settings().get(IndexSettings.COMMIT_INTERVAL).toNanos();
         scrubIntervalNanos =

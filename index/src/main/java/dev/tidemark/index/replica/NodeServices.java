@@ -2,9 +2,8 @@ package dev.tidemark.index.replica;
 
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.index.backfill.ChunkSource;
-import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.index.runtime.LiveDelayMonitor;
+import dev.tidemark.index.runtime.ShardScheduler;
 import dev.tidemark.index.store.NodeStorage;
 import dev.tidemark.transport.RoleContext;
 
@@ -18,6 +17,5 @@ public record NodeServices(
         NodeStorage storage,
         ChannelClient channel,
         ChunkSource homeChunks,
-        IndexExecutors executors,
-        LiveDelayMonitor liveDelays,
+        ShardScheduler scheduler,
         IndexMetrics metrics) {}

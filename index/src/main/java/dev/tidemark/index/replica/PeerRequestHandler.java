@@ -81,7 +81,7 @@ final class PeerRequestHandler {
         long end = Math.min(
                 request.range().end(),
                 HashRange.ofShard(shardNumber, shardCount).end());
-        return readReplica(replica, services.executors().bulk(), () -> {
+        return readReplica(replica, services.scheduler().getScanExecutor(), () -> {
             try (held) {
                 Snapshot.Scan scan =
                         held.snapshot().scanRange(new HashRange(request.range().start(), end), request.maxBytes());
@@ -102,7 +102,7 @@ final class PeerRequestHandler {
         replica.getKeeper().renewLease(peerNode, commit.id());
         return readReplica(
                 replica,
-                services.executors().disk(),
+                services.scheduler().getExecutors(shard).disk(),
                 () -> new CommitDescription(
                         replica.getOpeningId(), commit, replica.getStorage().listFiles(commit.id())));
     }
@@ -118,7 +118,7 @@ final class PeerRequestHandler {
         }
         return readReplica(
                 replica,
-                services.executors().disk(),
+                services.scheduler().getExecutors(request.shard()).disk(),
                 () -> FileChunk.ofBytes(replica.getStorage()
                         .readFile(request.commitId(), request.name(), request.offset(), request.length())));
     }

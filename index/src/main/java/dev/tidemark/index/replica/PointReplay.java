@@ -84,7 +84,7 @@ final class PointReplay implements ShardApplier.Owner {
 
     private void releaseResource(AutoCloseable resource) {
         TaskScope scope = factory.replicaScope();
-        Executor executor = factory.services().executors().disk();
+        Executor executor = factory.getExecutors().disk();
         scope.releaseResource(executor, resource);
     }
 }

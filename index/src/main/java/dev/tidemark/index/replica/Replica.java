@@ -10,6 +10,7 @@ import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.apply.HeldTicks;
 import dev.tidemark.index.apply.StreamPosition;
 import dev.tidemark.index.backfill.Backfill;
+import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.DiskPressure;
@@ -77,16 +78,16 @@ final class Replica {
         openingId = services.context().random().nextLong();
         loop = services.context().loop();
         openedNanos = loop.getNanoTime();
-        diskExecutor = services.executors().disk();
+        IndexExecutors executors = services.scheduler().getExecutors(shard);
+        diskExecutor = executors.disk();
         scope = new TaskScope(services.context().loop(), cause -> host.failReplica(this, cause));
         storage = services.storage()
                 .openShard(
                         shard,
                         generation.layout(),
                         cause -> services.context().loop().execute(() -> scope.reportFailure(cause)));
-        heldTicks =
-                new HeldTicks(held -> scope.releaseResource(services.executors().live(), held));
-        keeper = new CommitKeeper(services, scope, storage);
+        heldTicks = new HeldTicks(held -> scope.releaseResource(executors.live(), held));
+        keeper = new CommitKeeper(services, scope, storage, diskExecutor);
         factory = new ApplierFactory(
                 services, scope, shard, generation, () -> host.getRegion().view());
         feed = new ShardFeed(factory, storage, keeper, host::getRegion, this::addSnapshot, this::addBackfillResult);

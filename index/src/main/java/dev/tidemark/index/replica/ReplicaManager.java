@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -203,10 +204,14 @@ public final class ReplicaManager {
         pointHistory.observePoint(current.getPointSeqNo());
         Set<ShardId> placedShards = current.listPlacedShards();
         placedShards.forEach(shard -> slots.computeIfAbsent(shard, _ -> new Slot(now)));
+        Set<ShardId> backgroundShards = slots.keySet().stream()
+                .filter(shard -> !current.isServed(shard))
+                .collect(Collectors.toSet());
+        services.scheduler().setBackgroundShards(backgroundShards);
         RestoreBudget budget = new RestoreBudget(openReplicas.values(), backfillWindowSize, updateDiskPressure());
         List<Map.Entry<ShardId, Slot>> entries = new ArrayList<>(slots.entrySet());
         // The serving generations take from the budget first.
-        entries.sort(Comparator.comparing(entry -> !current.isServed(entry.getKey())));
+        entries.sort(Comparator.comparing(entry -> backgroundShards.contains(entry.getKey())));
         for (Map.Entry<ShardId, Slot> entry : entries) {
             ShardId shard = entry.getKey();
             Slot slot = entry.getValue();
@@ -331,7 +336,9 @@ public final class ReplicaManager {
             released.complete(null);
         });
         deletionScope.submitAction(
-                services.executors().disk(), () -> services.storage().deleteShard(shard), () -> {
+                services.scheduler().getExecutors(shard).disk(),
+                () -> services.storage().deleteShard(shard),
+                () -> {
                     slots.remove(shard);
                     Optional.ofNullable(slot.discarded).ifPresent(discarded -> discarded.complete(null));
                     released.complete(null);

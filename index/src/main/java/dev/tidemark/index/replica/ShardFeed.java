@@ -313,7 +313,10 @@ final class ShardFeed implements ShardApplier.Owner {
     private void startCopy(String peerNode, boolean prefetching) {
         NodeServices services = factory.services();
         CommitCopy.Environment environment = new CommitCopy.Environment(
-                context.endpoint(), services.executors().disk(), services.metrics());
+                context.endpoint(),
+                factory.getExecutors().disk(),
+                services.metrics(),
+                () -> regionSupplier.get().isServed(shard));
         phase = new Copying(new CommitCopy(environment, scope, shard, storage, peerNode, prefetching, copied -> {
             nextCopyNanos = context.loop().getNanoTime() + COPY_RETRY_DELAY.toNanos();
             copied.ifPresentOrElse(this::openCopiedCommit, this::enterWaiting);
@@ -323,7 +326,7 @@ final class ShardFeed implements ShardApplier.Owner {
     private void openCopiedCommit(Commit commit) {
         keeper.addRestoredCommit(commit);
         if (writer != null) {
-            scope.releaseResource(factory.services().executors().disk(), writer);
+            scope.releaseResource(factory.getExecutors().disk(), writer);
             writer = null;
         }
         phase = new Opening();

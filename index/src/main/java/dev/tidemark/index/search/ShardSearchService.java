@@ -8,6 +8,7 @@ import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.ShardViews;
+import dev.tidemark.index.runtime.ReadQueue;
 import dev.tidemark.index.search.ShardGetRequest.FoundDocuments;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.transport.Address;
@@ -22,12 +23,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.IndexSearcher;
@@ -43,7 +43,7 @@ public final class ShardSearchService implements AutoCloseable {
     private final ShardViews shardViews;
     private final SearchLimits limits;
     private final Semaphore largeFetchPermits;
-    private final SearchWorkers workers;
+    private final ReadQueue readQueue;
     private final ExecutorService cacheBuilder = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("search-cache").daemon().factory());
     private final SegmentCache cache;
@@ -53,16 +53,12 @@ public final class ShardSearchService implements AutoCloseable {
 
     private record ActiveSearch(String gatewayNode, long searchId, SearchDeadline deadline) {}
 
-    private ShardSearchService(RoleContext context, ShardViews shardViews) {
+    private ShardSearchService(RoleContext context, ShardViews shardViews, ReadQueue readQueue) {
         this.context = context;
         this.shardViews = shardViews;
         limits = SearchLimits.readLimits(context.settings());
         largeFetchPermits = FetchBudget.createPermits(limits);
-        int configuredCount = context.settings().get(SearchSettings.THREAD_COUNT);
-        int threadCount =
-                configuredCount > 0 ? configuredCount : Runtime.getRuntime().availableProcessors();
-        workers = new SearchWorkers(
-                context.loop(), threadCount, context.settings().get(SearchSettings.QUEUE_SIZE));
+        this.readQueue = readQueue;
         cache = new SegmentCache(
                 (long) (Runtime.getRuntime().maxMemory() * context.settings().get(SearchSettings.CACHE_RATIO)),
                 cacheBuilder,
@@ -71,30 +67,15 @@ public final class ShardSearchService implements AutoCloseable {
                 .register(context.metrics());
         executionTimer = context.metrics().timer("tidemark.search.execution");
         rejectionCounter = context.metrics().counter("tidemark.search.rejected");
-        Gauge.builder("tidemark.search.queue.size", workers, SearchWorkers::getQueueSize)
-                .register(context.metrics());
     }
 
-    public static ShardSearchService start(RoleContext context, ShardViews shardViews) {
-        ShardSearchService service = new ShardSearchService(context, shardViews);
+    public static ShardSearchService start(RoleContext context, ShardViews shardViews, ReadQueue readQueue) {
+        ShardSearchService service = new ShardSearchService(context, shardViews, readQueue);
         IndexSearcher.setMaxClauseCount(service.limits.maxClauseCount());
         context.endpoint().onRequest(ShardSearchRequest.class, Runnable::run, service::handleSearch);
         context.endpoint().onRequest(ShardGetRequest.class, Runnable::run, (_, request) -> service.handleGet(request));
         context.endpoint().onMessage(SearchCancellation.class, Runnable::run, service::handleCancellation);
         return service;
-    }
-
-    /** Returns the total execution time of all reads so far. */
-    public double getExecutionNanos() {
-        return executionTimer.totalTime(TimeUnit.NANOSECONDS);
-    }
-
-    /** Returns an executor whose tasks queue with the searches. */
-    public Executor getExecutor() {
-        return task -> workers.submitRead(() -> {
-            task.run();
-            return task;
-        });
     }
 
     /** Executes {@code request} on the calling thread, serializes the response, and discards it. */
@@ -121,6 +102,7 @@ public final class ShardSearchService implements AutoCloseable {
                 sender.node(), request.searchId(), new SearchDeadline(context.loop(), limits.timeout()));
         activeSearches.add(search);
         return submitRead(
+                        request.exhaustive(),
                         request.watermark(),
                         request.shards(),
                         (views, budget) -> executeSearch(request, views, limits, search.deadline(), budget))
@@ -155,7 +137,7 @@ public final class ShardSearchService implements AutoCloseable {
     private CompletableFuture<FoundDocuments> handleGet(ShardGetRequest request) {
         List<ShardId> shards =
                 request.lookups().stream().map(ShardGetRequest.ShardIds::shard).toList();
-        return submitRead(request.watermark(), shards, (views, budget) -> {
+        return submitRead(false, request.watermark(), shards, (views, budget) -> {
             List<Put> documents = new ArrayList<>();
 
             for (int i = 0; i < views.size(); i++) {
@@ -179,7 +161,10 @@ public final class ShardSearchService implements AutoCloseable {
 
     /** Acquires the views before queueing: the replicas release a tick soon after the read point has passed it. */
     private <R> CompletableFuture<R> submitRead(
-            long watermark, List<ShardId> shards, BiFunction<List<ShardView>, FetchBudget, R> read) {
+            boolean laterRound,
+            long watermark,
+            List<ShardId> shards,
+            BiFunction<List<ShardView>, FetchBudget, R> read) {
         List<ShardView> views = new ArrayList<>(shards.size());
         try {
             for (ShardId shard : shards) {
@@ -190,19 +175,27 @@ public final class ShardSearchService implements AutoCloseable {
                                 "tick_not_held_exception",
                                 "shard [" + shard + "] has no reader at seq_no " + watermark)));
             }
-            return workers.submitRead(() -> executeRead(views, read));
         } catch (ApiException e) {
             views.forEach(ShardView::close);
             return CompletableFuture.failedFuture(e);
-        } catch (RejectedExecutionException e) {
-            views.forEach(ShardView::close);
-            rejectionCounter.increment();
-            return CompletableFuture.failedFuture(
-                    workers.isClosed()
-                            ? ApiException.unavailable("node [" + context.node().name() + "] is shutting down")
-                            : ApiException.rejected("the search queue of node ["
-                                    + context.node().name() + "] is at [search.queue_size]"));
         }
+        AtomicBoolean started = new AtomicBoolean();
+        return readQueue
+                .submitRead(laterRound, () -> {
+                    started.set(true);
+                    return executeRead(views, read);
+                })
+                .exceptionallyCompose(failure ->
+                        CompletableFuture.failedFuture(started.get() ? failure : rejectRead(views, failure)));
+    }
+
+    private ApiException rejectRead(List<ShardView> views, Throwable rejection) {
+        views.forEach(ShardView::close);
+        rejectionCounter.increment();
+        String node = "node [" + context.node().name() + "] ";
+        return readQueue.isClosed()
+                ? ApiException.unavailable(node + "is shutting down")
+                : ApiException.rejected("the search queue of " + node + rejection.getMessage());
     }
 
     private <R> R executeRead(List<ShardView> views, BiFunction<List<ShardView>, FetchBudget, R> read) {
@@ -229,7 +222,7 @@ public final class ShardSearchService implements AutoCloseable {
     @Override
     public void close() {
         try {
-            if (!workers.close(Duration.ofSeconds(CLOSE_TIMEOUT_SECONDS))) {
+            if (!readQueue.close(Duration.ofSeconds(CLOSE_TIMEOUT_SECONDS))) {
                 activeSearches.forEach(search -> search.deadline().cancel());
             } else {
                 // Each build releases its segment, and no search is left to submit another.

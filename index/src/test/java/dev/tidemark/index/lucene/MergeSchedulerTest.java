@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -38,7 +37,7 @@ class MergeSchedulerTest implements MergeScheduler.MergeSource {
             Schema.of(RandomDocuments.LAYOUT),
             NoMergePolicy.INSTANCE,
             new MergeSpace(64, () -> 1000L * MIB, () -> false),
-            UnaryOperator.identity(),
+            (_, merge) -> merge.run(),
             _ -> {},
             _ -> {});
     private final Queue<OneMerge> pendingMerges = new ConcurrentLinkedQueue<>();

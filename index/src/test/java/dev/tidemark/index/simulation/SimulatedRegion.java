@@ -22,7 +22,6 @@ import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
@@ -129,7 +128,6 @@ final class SimulatedRegion implements AutoCloseable {
                 relay.createClient(loop),
                 request -> fetchFromHome(loop, request),
                 new IndexExecutors(createExecutor(loop, 20), createExecutor(loop, 300), createExecutor(loop, 60)),
-                new LiveDelayMonitor(loop, loop),
                 metrics);
         relay.statusesByNode.put(node, new LinkedHashMap<>());
         relay.liveNodes.add(node);

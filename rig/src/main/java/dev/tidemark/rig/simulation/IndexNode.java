@@ -17,7 +17,6 @@ import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
-import dev.tidemark.index.runtime.LiveDelayMonitor;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedDisk;
@@ -64,7 +63,6 @@ final class IndexNode {
                         checkers.order().checkStream(spec.name(), afterSeqNo, filter, listener)),
                 new BackfillClient(context)::fetchFromHome,
                 executors,
-                new LiveDelayMonitor(context.loop(), context.loop()),
                 IndexMetrics.registerMeters(context.metrics()));
         manager = new ReplicaManager(services, storage.listShards(), listener -> new CheckedLink(context, listener));
         context.endpoint()

@@ -1,6 +1,6 @@
 package dev.tidemark.index.lucene;
 
-import dev.tidemark.index.runtime.BulkExecutor;
+import dev.tidemark.index.runtime.CpuScheduler;
 import java.io.IOException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FilterDirectory;
@@ -9,19 +9,19 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.RateLimitedIndexOutput;
 import org.apache.lucene.store.RateLimiter;
 
-/** The output of one flush or merge of a backfill. Its writes are the points at which that work pauses. */
-final class ThrottledDirectory extends FilterDirectory {
-    /** A few milliseconds of encoding postings. */
-    private static final long BYTES_PER_CHECK = 64 << 10;
+/** The output of one flush or merge. Its writes are the points at which that work yields the CPU. */
+final class YieldingDirectory extends FilterDirectory {
+    /** About 0.1 ms of encoding postings. */
+    private static final long BYTES_PER_CHECK = 2 << 10;
 
     private final RateLimiter limiter;
 
-    ThrottledDirectory(Directory delegate, BulkExecutor.Throttle throttle) {
+    YieldingDirectory(Directory delegate) {
         super(delegate);
         limiter = new RateLimiter() {
             @Override
             public long pause(long byteCount) {
-                throttle.awaitTurn();
+                CpuScheduler.yieldCpu();
                 return 0;
             }
 

@@ -1,0 +1,270 @@
+package dev.tidemark.index.runtime;
+
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.runtime.EventLoop;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the cores of an index node among the {@link WorkClass}es (I7). It is cooperative: long loops call {@link
+ * #yieldCpu}, where a task of a yielding class gives up its core after each quantum. All threads keep the kernel's
+ * normal priority, so none starves while it holds a lock that another shard needs, and a running task changes its class
+ * at a cutover. See journal/cpu-scheduler.md. Thread-safe.
+ */
+public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoCloseable {
+    /** The time for which a yielding task delays a thread that becomes runnable on its core. */
+    private static final long QUANTUM_NANOS = 250_000;
+
+    /** A yielding task waits at most this many times as long as it runs, so its minimum share is an eighth. */
+    private static final int MAX_WAIT_RATIO = 7;
+
+    /** A longer wait, such as a pause of the process, does not lengthen the next quantum further. */
+    private static final long MAX_QUANTUM_NANOS = 20 * QUANTUM_NANOS;
+
+    private static final int STORAGE_THREAD_COUNT = 8;
+
+    /** A replica that catches up runs steps of seconds. The other replicas must not wait for its thread. */
+    private static final int APPLY_THREADS_PER_CORE = 4;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadLocal<@Nullable RunningTask> CURRENT_TASK = new ThreadLocal<>();
+
+    private final int coreCount;
+    private final ReadQueue readQueue;
+    private final Map<WorkClass, Counter> cpuCounters = new EnumMap<>(WorkClass.class);
+
+    /** Newest first. Within a class a newer task has priority, so a step of the live stream precedes a merge. */
+    private final Deque<RunningTask> runningTasks = new ConcurrentLinkedDeque<>();
+
+    private final List<ThreadPoolExecutor> pools = new ArrayList<>();
+    private final IndexExecutors servingPools;
+    private final IndexExecutors backgroundPools;
+    private volatile Set<ShardId> backgroundShards = Set.of();
+
+    public CpuScheduler(EventLoop loop, int coreCount, ReadQueue.Limits readLimits, MeterRegistry metrics) {
+        this.coreCount = coreCount;
+        for (WorkClass workClass : WorkClass.values()) {
+            cpuCounters.put(
+                    workClass,
+                    Counter.builder("tidemark.index.cpu")
+                            .baseUnit("seconds")
+                            .tag("class", workClass.name().toLowerCase(Locale.ROOT))
+                            .register(metrics));
+        }
+        servingPools = new IndexExecutors(
+                createFixedPool("index-apply-", APPLY_THREADS_PER_CORE * coreCount),
+                createFixedPool("index-backfill-", coreCount),
+                createFixedPool("index-storage-", STORAGE_THREAD_COUNT));
+        // A shard that starts to serve must not find its next task queued behind suspended ones.
+        Executor unboundedPool = createCachedPool("index-background-");
+        backgroundPools =
+                new IndexExecutors(unboundedPool, createFixedPool("index-rebuild-", coreCount), unboundedPool);
+        // A cached pool wakes the thread that ran last, whose processor caches are the warmest.
+        Executor searchPool = createCachedPool("search-");
+        readQueue = new ReadQueue(
+                loop,
+                readLimits,
+                createExecutor(() -> WorkClass.SEARCH, searchPool, searchPool),
+                this::countApplyTasks,
+                metrics.timer("tidemark.search.queue.delay"));
+        Gauge.builder("tidemark.search.queue.size", readQueue, ReadQueue::getQueueSize)
+                .register(metrics);
+    }
+
+    /**
+     * Lets work of a higher priority run, if the calling thread's task has used its quantum. Call it at least every 0.1
+     * ms, and never under a lock that another shard needs. It does nothing outside a task.
+     */
+    public static void yieldCpu() {
+        RunningTask task = CURRENT_TASK.get();
+        if (task != null && System.nanoTime() - task.quantumEndNanos >= 0) {
+            task.endQuantum();
+        }
+    }
+
+    public ReadQueue getReadQueue() {
+        return readQueue;
+    }
+
+    /** Returns the executor for file operations that belong to no shard. */
+    public Executor getStorageExecutor() {
+        return createExecutor(() -> WorkClass.STORAGE, servingPools.disk(), servingPools.disk());
+    }
+
+    @Override
+    public IndexExecutors getExecutors(ShardId shard) {
+        return new IndexExecutors(
+                createExecutor(() -> classifyWork(shard, WorkClass.APPLY), servingPools.live(), backgroundPools.live()),
+                createExecutor(
+                        () -> classifyWork(shard, WorkClass.MAINTENANCE), servingPools.bulk(), backgroundPools.bulk()),
+                createExecutor(
+                        () -> classifyWork(shard, WorkClass.STORAGE), servingPools.disk(), backgroundPools.disk()));
+    }
+
+    @Override
+    public Executor getScanExecutor() {
+        return createExecutor(() -> WorkClass.BACKGROUND, backgroundPools.bulk(), backgroundPools.bulk());
+    }
+
+    @Override
+    public void setBackgroundShards(Set<ShardId> shards) {
+        backgroundShards = shards;
+    }
+
+    @Override
+    public void runTask(ShardId shard, WorkClass servingClass, TaskScope.Action action) throws IOException {
+        try (RunningTask _ = startTask(() -> classifyWork(shard, servingClass))) {
+            action.run();
+        }
+    }
+
+    /** Lets the submitted tasks finish, and discards later ones. */
+    @Override
+    public void close() {
+        pools.forEach(ThreadPoolExecutor::shutdown);
+    }
+
+    private WorkClass classifyWork(ShardId shard, WorkClass servingClass) {
+        return backgroundShards.contains(shard) ? WorkClass.BACKGROUND : servingClass;
+    }
+
+    private Executor createExecutor(Supplier<WorkClass> classifier, Executor servingPool, Executor backgroundPool) {
+        return action -> (classifier.get() == WorkClass.BACKGROUND ? backgroundPool : servingPool).execute(() -> {
+            try (RunningTask _ = startTask(classifier)) {
+                action.run();
+            }
+        });
+    }
+
+    private RunningTask startTask(Supplier<WorkClass> classifier) {
+        RunningTask task = new RunningTask(classifier);
+        runningTasks.addFirst(task);
+        CURRENT_TASK.set(task);
+        if (task.workClass.isYielding()) {
+            task.endQuantum();
+        }
+        return task;
+    }
+
+    private int countApplyTasks() {
+        int count = 0;
+        for (RunningTask task : runningTasks) {
+            count += task.workClass == WorkClass.APPLY && task.isRunnable() ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** The callers bound the queue: one step per subscription, one window of chunks, a few file tasks per replica. */
+    private Executor createFixedPool(String namePrefix, int threadCount) {
+        return registerPool(
+                namePrefix,
+                new ThreadPoolExecutor(threadCount, threadCount, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>()));
+    }
+
+    private Executor createCachedPool(String namePrefix) {
+        return registerPool(
+                namePrefix,
+                new ThreadPoolExecutor(0, Integer.MAX_VALUE, 1, TimeUnit.MINUTES, new SynchronousQueue<>()));
+    }
+
+    private Executor registerPool(String namePrefix, ThreadPoolExecutor pool) {
+        pool.setThreadFactory(Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+        pool.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+        pools.add(pool);
+        return pool;
+    }
+
+    /** Confined to its thread, except for the volatile fields. */
+    private final class RunningTask implements AutoCloseable {
+        private final Thread thread = Thread.currentThread();
+        private final Supplier<WorkClass> classifier;
+        private volatile WorkClass workClass;
+        private volatile boolean waiting;
+        private long quantumEndNanos = System.nanoTime() + QUANTUM_NANOS;
+        private long recordedCpuNanos = THREADS.getCurrentThreadCpuTime();
+
+        RunningTask(Supplier<WorkClass> classifier) {
+            this.classifier = classifier;
+            workClass = classifier.get();
+        }
+
+        /** Returns false while the task waits for a lock, for another task or for its next quantum. */
+        boolean isRunnable() {
+            return thread.getState() == Thread.State.RUNNABLE;
+        }
+
+        void endQuantum() {
+            recordCpuTime();
+            workClass = classifier.get();
+            while (workClass == WorkClass.BACKGROUND && readQueue.isDelayed()) {
+                LockSupport.parkNanos(MAX_QUANTUM_NANOS);
+                workClass = classifier.get();
+            }
+            long quantumNanos = workClass.isYielding() ? awaitQuantum() : MAX_QUANTUM_NANOS;
+            quantumEndNanos = System.nanoTime() + quantumNanos;
+        }
+
+        @Override
+        public void close() {
+            CURRENT_TASK.set(null);
+            runningTasks.remove(this);
+            recordCpuTime();
+        }
+
+        /**
+         * Sleeps if tasks of a higher priority need every core. Otherwise it yields to whatever the kernel has queued
+         * on this core, such as a network thread. Returns the quantum that keeps the task at its minimum share, which
+         * falls once there are more yielding tasks than cores.
+         */
+        @SuppressWarnings("ThreadPriorityCheck")
+        private long awaitQuantum() {
+            int precedingCount = 0;
+            int yieldingCount = 0;
+            boolean newer = true;
+            for (RunningTask task : runningTasks) {
+                newer &= !task.equals(this);
+                boolean runnable = task.isRunnable();
+                int order = task.workClass.compareTo(workClass);
+                precedingCount += runnable && (order < 0 || (order == 0 && newer)) ? 1 : 0;
+                yieldingCount += task.workClass.isYielding() && (runnable || task.waiting) ? 1 : 0;
+            }
+            long waitRatio = (long) MAX_WAIT_RATIO * Math.max(yieldingCount, coreCount) / coreCount;
+            long startNanos = System.nanoTime();
+            if (precedingCount >= coreCount) {
+                waiting = true;
+                LockSupport.parkNanos(waitRatio * QUANTUM_NANOS);
+                waiting = false;
+            } else {
+                Thread.yield();
+            }
+            return Math.clamp((System.nanoTime() - startNanos) / waitRatio, QUANTUM_NANOS, MAX_QUANTUM_NANOS);
+        }
+
+        private void recordCpuTime() {
+            long cpuNanos = THREADS.getCurrentThreadCpuTime();
+            Objects.requireNonNull(cpuCounters.get(workClass)).increment((double) (cpuNanos - recordedCpuNanos) / 1e9);
+            recordedCpuNanos = cpuNanos;
+        }
+    }
+}

@@ -1,0 +1,262 @@
+package dev.tidemark.index.runtime;
+
+import dev.tidemark.core.runtime.EventLoop;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The searches and document lookups of a {@link CpuScheduler}. Most reads take less time than waking a thread with cold
+ * caches and writing a response, and gateways send them in batches. So one worker runs several in a row and completes
+ * them together. A read that is slow delays the others by one or two {@link #CHECK_INTERVAL}s, after which further
+ * workers start. See journal/search-speed.md. Thread-safe.
+ */
+public final class ReadQueue {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(2);
+    private static final long MAX_WAIT_NANOS = CHECK_INTERVAL.toNanos() / 2;
+
+    /** A further worker starts for this many queued reads. More than that for all workers is a backlog. */
+    private static final int QUEUED_TASKS_PER_WORKER = 8;
+
+    /** The queueing delay from which background work is suspended. */
+    private static final long SUSPENSION_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
+    /** The queueing delay at which a read is shed, once half of it has lasted for {@link #OVERLOAD_NANOS}. */
+    private static final long SHEDDING_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+
+    private static final long OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** The most threads, and the most reads that wait for them. */
+    public record Limits(int workerCount, int queueSize) {}
+
+    private final EventLoop loop;
+    private final Limits limits;
+    private final Executor pool;
+    private final IntSupplier applyTaskCount;
+    private final Timer delayTimer;
+    private final CountDownLatch drained = new CountDownLatch(1);
+    private volatile boolean delayed;
+
+    // All guarded by this.
+    private final Queue<Task<?>> firstRounds = new ArrayDeque<>();
+    private final Queue<Task<?>> laterRounds = new ArrayDeque<>();
+    private List<Task<?>> finishedTasks = new ArrayList<>();
+    private long firstFinishedNanos;
+    private long lastShortDelayNanos;
+    private int workerCount;
+    private int runningCount;
+    private boolean checkScheduled;
+    private boolean closed;
+
+    private static final class Task<R> {
+        final CompletableFuture<R> future = new CompletableFuture<>();
+        final Supplier<R> read;
+        final long submittedNanos;
+
+        @Nullable
+        Runnable completion;
+
+        Task(Supplier<R> read, long submittedNanos) {
+            this.read = read;
+            this.submittedNanos = submittedNanos;
+        }
+
+        void executeRead() {
+            try {
+                R result = read.get();
+                completion = () -> future.complete(result);
+            } catch (RuntimeException | Error e) {
+                setFailure(e);
+            }
+        }
+
+        void setFailure(Throwable failure) {
+            completion = () -> future.completeExceptionally(failure);
+        }
+    }
+
+    /** {@code applyTaskCount} returns the cores that the live stream needs at this moment. */
+    ReadQueue(EventLoop loop, Limits limits, Executor pool, IntSupplier applyTaskCount, Timer delayTimer) {
+        this.delayTimer = delayTimer;
+        this.loop = loop;
+        this.limits = limits;
+        this.pool = pool;
+        this.applyTaskCount = applyTaskCount;
+    }
+
+    /**
+     * Queues {@code read}. If the queue is full or closed, or the read is shed, it never runs, and the result fails with
+     * a {@link RejectedExecutionException} whose message continues "the search queue".
+     *
+     * @param laterRound whether an earlier round of the same search has run. It precedes new reads and is not shed.
+     */
+    public <R> CompletableFuture<R> submitRead(boolean laterRound, Supplier<R> read) {
+        Task<R> task = new Task<>(read, loop.getNanoTime());
+        synchronized (this) {
+            int precedingCount = runningCount + (laterRound ? laterRounds.size() : getQueueSize());
+            if (closed || precedingCount - limits.workerCount() >= limits.queueSize()) {
+                return CompletableFuture.failedFuture(
+                        new RejectedExecutionException(closed ? "is closed" : "is at [search.queue_size]"));
+            }
+            lastShortDelayNanos = getQueueSize() == 0 ? task.submittedNanos : lastShortDelayNanos;
+            (laterRound ? laterRounds : firstRounds).add(task);
+            if (getQueueSize() > workerCount * QUEUED_TASKS_PER_WORKER) {
+                startWorkers(1);
+            }
+            if (getQueueSize() + runningCount > 1) {
+                scheduleCheck();
+            }
+        }
+        return task.future;
+    }
+
+    public synchronized boolean isClosed() {
+        return closed;
+    }
+
+    /** Lets the queued reads finish, and returns whether they did within {@code timeout}. */
+    public boolean close(Duration timeout) throws InterruptedException {
+        synchronized (this) {
+            closed = true;
+            startWorkers(getQueueSize() + 1);
+        }
+        delayed = false;
+        return drained.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    synchronized int getQueueSize() {
+        return firstRounds.size() + laterRounds.size();
+    }
+
+    /** Returns whether a queued read has waited for {@link #SUSPENSION_DELAY_NANOS}. */
+    boolean isDelayed() {
+        return delayed;
+    }
+
+    private boolean hasBacklog() {
+        return getQueueSize() > limits.workerCount() * QUEUED_TASKS_PER_WORKER;
+    }
+
+    /** A backlog would occupy every core, so it leaves the live stream the cores that it needs, up to half. */
+    private int computeWorkerLimit() {
+        return limits.workerCount()
+                - (hasBacklog() ? Math.min(applyTaskCount.getAsInt(), limits.workerCount() / 2) : 0);
+    }
+
+    private void startWorkers(int count) {
+        for (int i = Math.min(count, computeWorkerLimit() - workerCount); i > 0; i--) {
+            workerCount++;
+            pool.execute(this::runWorker);
+        }
+    }
+
+    private void scheduleCheck() {
+        if (!checkScheduled) {
+            checkScheduled = true;
+            loop.schedule(CHECK_INTERVAL, this::checkDelays);
+        }
+    }
+
+    /** Repeats for as long as a task may be waiting behind another. */
+    private synchronized void checkDelays() {
+        checkScheduled = false;
+        if (closed) {
+            return;
+        }
+        long nowNanos = loop.getNanoTime();
+        shedReads(nowNanos);
+        long waitNanos = Math.max(getWaitNanos(firstRounds, nowNanos), getWaitNanos(laterRounds, nowNanos));
+        delayed = waitNanos >= loop.scaleTimeout(SUSPENSION_DELAY_NANOS);
+        if (waitNanos >= MAX_WAIT_NANOS) {
+            startWorkers(getQueueSize());
+        }
+        if (!finishedTasks.isEmpty() && nowNanos - firstFinishedNanos >= MAX_WAIT_NANOS) {
+            List<Task<?>> due = takeFinishedTasks();
+            pool.execute(() -> completeTasks(due));
+        }
+        if (getQueueSize() > 0 || !finishedTasks.isEmpty()) {
+            scheduleCheck();
+        }
+    }
+
+    /** Sheds only a backlog, so that a few slow reads all run. */
+    private void shedReads(long nowNanos) {
+        long delayNanos = loop.scaleTimeout(SHEDDING_DELAY_NANOS);
+        if (getWaitNanos(firstRounds, nowNanos) < delayNanos / 2) {
+            lastShortDelayNanos = nowNanos;
+        }
+        RejectedExecutionException failure = null;
+        while (hasBacklog()
+                && nowNanos - lastShortDelayNanos >= loop.scaleTimeout(OVERLOAD_NANOS)
+                && getWaitNanos(firstRounds, nowNanos) >= delayNanos) {
+            if (failure == null) {
+                failure = new RejectedExecutionException(
+                        "is overloaded: the read waited for over " + delayNanos / 1_000_000 + " ms");
+            }
+            Task<?> task = firstRounds.remove();
+            task.setFailure(failure);
+            finishedTasks.add(task);
+        }
+    }
+
+    private static long getWaitNanos(Queue<Task<?>> queue, long nowNanos) {
+        return queue.isEmpty() ? 0 : nowNanos - queue.element().submittedNanos;
+    }
+
+    private void runWorker() {
+        for (Task<?> task = takeTask(); task != null; task = takeTask()) {
+            delayTimer.record(loop.getNanoTime() - task.submittedNanos, TimeUnit.NANOSECONDS);
+            task.executeRead();
+            completeTasks(recordExecution(task));
+            // A search never yields. The call records its CPU time.
+            CpuScheduler.yieldCpu();
+        }
+    }
+
+    /** Returns null, which ends the worker, if the queue is empty or there are too many workers. */
+    private synchronized @Nullable Task<?> takeTask() {
+        if (getQueueSize() > 0 && workerCount <= computeWorkerLimit()) {
+            runningCount++;
+            return laterRounds.isEmpty() ? firstRounds.remove() : laterRounds.remove();
+        }
+        if (--workerCount == 0 && closed) {
+            drained.countDown();
+        }
+        return null;
+    }
+
+    /** Returns the tasks to complete now. The others are left to a later task, or to the check. */
+    private synchronized List<Task<?>> recordExecution(Task<?> task) {
+        runningCount--;
+        long nowNanos = loop.getNanoTime();
+        firstFinishedNanos = finishedTasks.isEmpty() ? nowNanos : firstFinishedNanos;
+        finishedTasks.add(task);
+        if (closed || getQueueSize() == 0 || nowNanos - firstFinishedNanos >= MAX_WAIT_NANOS) {
+            return takeFinishedTasks();
+        }
+        scheduleCheck();
+        return List.of();
+    }
+
+    private List<Task<?>> takeFinishedTasks() {
+        List<Task<?>> taken = finishedTasks;
+        finishedTasks = new ArrayList<>();
+        return taken;
+    }
+
+    private static void completeTasks(List<Task<?>> tasks) {
+        tasks.forEach(task -> Objects.requireNonNull(task.completion).run());
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tidemark.index.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The scheduler has one core and one search thread. */
+class CpuSchedulerTest {
+    private static final ShardId SERVING = new ShardId(1, 1, 0);
+    private static final ShardId BUILDING = new ShardId(1, 2, 0);
+
+    private final ThreadEventLoop loop = new ThreadEventLoop("cpu-scheduler-test");
+    private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
+    private final CpuScheduler scheduler = new CpuScheduler(loop, 1, new ReadQueue.Limits(1, 100), metrics);
+    private final CompletableFuture<Boolean> readsReleased = new CompletableFuture<>();
+    private volatile boolean stopped;
+
+    private record BusyTask(Thread thread, AtomicLong iterationCount) {
+        /** Returns whether the task has run since the previous call. */
+        boolean pollProgress() {
+            return iterationCount.getAndSet(0) > 0;
+        }
+
+        boolean isSleeping() {
+            return thread.getState() == Thread.State.TIMED_WAITING;
+        }
+    }
+
+    @BeforeEach
+    void markBuildingShard() {
+        scheduler.setBackgroundShards(Set.of(BUILDING));
+    }
+
+    @AfterEach
+    void stopTasks() throws InterruptedException {
+        stopped = true;
+        readsReleased.complete(true);
+        assertThat(scheduler.getReadQueue().close(Duration.ofSeconds(30))).isTrue();
+        scheduler.close();
+        loop.close();
+    }
+
+    @Test
+    void delayedSearchesSuspendOnlyAGenerationThatDoesNotServe() {
+        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).live());
+        BusyTask scan = startBusyTask(scheduler.getScanExecutor());
+        BusyTask catchUp = startBusyTask(scheduler.getExecutors(SERVING).bulk());
+        scheduler.getReadQueue().submitRead(false, readsReleased::join);
+        scheduler.getReadQueue().submitRead(false, readsReleased::join);
+        await().during(Duration.ofMillis(300)).until(() -> !building.pollProgress() && !scan.pollProgress());
+        catchUp.pollProgress();
+        waitUntil(catchUp::pollProgress);
+
+        scheduler.setBackgroundShards(Set.of());
+        waitUntil(building::pollProgress);
+        assertThat(scan.pollProgress()).isFalse();
+        readsReleased.complete(true);
+        waitUntil(scan::pollProgress);
+    }
+
+    @Test
+    void backgroundWorkSleepsOnlyWhileTheLiveStreamNeedsTheCoreAndKeepsAShare() {
+        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
+        while (building.iterationCount().get() < 100_000) {
+            assertThat(building.isSleeping()).isFalse();
+        }
+        startBusyTask(scheduler.getExecutors(SERVING).live());
+        waitUntil(building::isSleeping);
+        double startSeconds = getCpuSeconds("background");
+        long startNanos = System.nanoTime();
+        waitUntil(() -> getCpuSeconds("apply") > 0.3 && getCpuSeconds("background") > startSeconds + 0.01);
+        assertThat(getCpuSeconds("background") - startSeconds)
+                .isLessThan((double) (System.nanoTime() - startNanos) / 1e9 / 4);
+    }
+
+    private double getCpuSeconds(String workClass) {
+        return metrics.get("tidemark.index.cpu")
+                .tag("class", workClass)
+                .counter()
+                .count();
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+        await().atMost(Duration.ofSeconds(30)).until(condition::getAsBoolean);
+    }
+
+    private BusyTask startBusyTask(Executor executor) {
+        CompletableFuture<BusyTask> started = new CompletableFuture<>();
+        executor.execute(() -> {
+            AtomicLong iterationCount = new AtomicLong();
+            started.complete(new BusyTask(Thread.currentThread(), iterationCount));
+            while (!stopped) {
+                iterationCount.incrementAndGet();
+                CpuScheduler.yieldCpu();
+            }
+        });
+        return started.join();
+    }
+}

@@ -1,0 +1,126 @@
+package dev.tidemark.index.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ReadQueueTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final ThreadEventLoop loop = new ThreadEventLoop("read-queue-test");
+    private final ExecutorService pool = Executors.newCachedThreadPool();
+    private final AtomicInteger applyTaskCount = new AtomicInteger();
+    private final ReadQueue queue = new ReadQueue(
+            loop,
+            new ReadQueue.Limits(2, 100_000),
+            pool,
+            applyTaskCount::get,
+            new SimpleMeterRegistry().timer("delay"));
+
+    @AfterEach
+    void closeWorkers() throws InterruptedException {
+        assertThat(queue.close(TIMEOUT)).isTrue();
+        loop.close();
+        pool.close();
+    }
+
+    private CompletableFuture<Integer> submitBlockedRead(Semaphore permits) {
+        return queue.submitRead(false, () -> acquirePermit(permits));
+    }
+
+    private static int acquirePermit(Semaphore permits) {
+        permits.acquireUninterruptibly();
+        return 0;
+    }
+
+    @Test
+    void completesReadsBeforeAndAfterABlockedOne() {
+        Semaphore first = new Semaphore(0);
+        Semaphore others = new Semaphore(0);
+        CompletableFuture<Integer> before = submitBlockedRead(first);
+        submitBlockedRead(others);
+        first.release();
+        assertThat(queue.submitRead(false, () -> 1)).succeedsWithin(TIMEOUT).isEqualTo(1);
+        assertThat(before).succeedsWithin(TIMEOUT);
+
+        CompletableFuture<Integer> whileAllWorkersBlock = submitBlockedRead(first);
+        submitBlockedRead(others);
+        CompletableFuture<Integer> queued = queue.submitRead(false, () -> 2);
+        first.release();
+        assertThat(whileAllWorkersBlock).succeedsWithin(TIMEOUT);
+        others.release(2);
+        assertThat(queued).succeedsWithin(TIMEOUT);
+    }
+
+    @Test
+    void aBacklogLeavesCoresToTheLiveStream() {
+        applyTaskCount.set(5);
+        Semaphore first = new Semaphore(0);
+        Semaphore others = new Semaphore(0);
+        List<CompletableFuture<Integer>> running = List.of(submitBlockedRead(first), submitBlockedRead(first));
+        await().until(() -> first.getQueueLength() == 2);
+        // Later rounds are never shed.
+        IntStream.range(0, 30).forEach(_ -> queue.submitRead(true, () -> acquirePermit(others)));
+        first.release(2);
+        running.forEach(result -> assertThat(result).succeedsWithin(TIMEOUT));
+        await().during(Duration.ofMillis(100)).until(() -> others.getQueueLength() == 1);
+        applyTaskCount.set(0);
+        await().until(() -> others.getQueueLength() == 2);
+        others.release(30);
+    }
+
+    @Test
+    void shedsTheOldestFirstRoundsOfALastingBacklogAndRunsLaterRoundsFirst() {
+        Semaphore permits = new Semaphore(0);
+        submitBlockedRead(permits);
+        submitBlockedRead(permits);
+        await().until(() -> permits.getQueueLength() == 2);
+        long startNanos = System.nanoTime();
+        AtomicInteger executedCount = new AtomicInteger();
+        List<CompletableFuture<Integer>> results = Stream.generate(
+                        () -> queue.submitRead(false, executedCount::incrementAndGet))
+                .limit(100)
+                .toList();
+        CompletableFuture<Integer> laterRound = queue.submitRead(true, executedCount::incrementAndGet);
+        assertThat(results.get(84)).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("over 200 ms");
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
+        assertThat(queue.isDelayed()).isTrue();
+        permits.release();
+        assertThat(laterRound).succeedsWithin(TIMEOUT).isEqualTo(1);
+        assertThat(results.getLast()).succeedsWithin(TIMEOUT).isEqualTo(16);
+        await().until(() -> !queue.isDelayed());
+        permits.release();
+    }
+
+    @Test
+    void completesEveryReadOfConcurrentSubmitters() {
+        // With at most 16 queued reads, none is shed on a slow machine.
+        Semaphore window = new Semaphore(16);
+        List<CompletableFuture<Integer>> results = IntStream.range(0, 50_000)
+                .parallel()
+                .mapToObj(number -> {
+                    window.acquireUninterruptibly();
+                    return queue.submitRead(false, () -> 100 / (number % 100)).whenComplete((_, _) -> window.release());
+                })
+                .toList();
+        assertThat(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)))
+                .failsWithin(TIMEOUT);
+        assertThat(results)
+                .allMatch(CompletableFuture::isDone)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(500);
+    }
+}

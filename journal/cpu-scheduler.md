@@ -1,0 +1,37 @@
+# One CPU scheduler per index node
+
+2027-01-08. **Decision:** a cooperative scheduler with five work classes, on threads of normal priority. Everything for a
+generation that does not serve yields every 0.25 ms, and is suspended while searches queue. Searches are shed by queueing delay.
+
+## The problem
+On separate machines, `d27396d` held 45,000 searches/s and 30,000 writes/s with half of its index cores idle. During a local rebuild it
+refused 17% of the searches, and their median rose from 27 to 266 ms. A queue of 4,000 reads that drains at 15,000 a second takes
+exactly that long, so the queues were full. From the code, the controllers could not prevent it:
+
+- An overload moved searches to nice 4, and the backfill's minimum share to nice 0.
+- The new generation's live writes, its peer copies, and every flush and merge after its backfill were outside the limit.
+- Only the queue's length refused a search.
+
+## Controllers and constants
+| before | constants | after | constants |
+| --- | --- | --- | --- |
+| `BulkCpuController` | 7 | `CpuScheduler` | 3 |
+| `BulkExecutor` | 5 | `ReadQueue` | 6 |
+| `StepExecutor` | 3 | | |
+| `CpuHeadroom` | 2 | | |
+| `LiveDelayMonitor` | 0 | | |
+| `SearchWorkers` | 5 | | |
+| Nice values | 2 | | |
+| **6 classes** | **24** | **2 classes** | **9** |
+
+Both have two pool sizes besides. The scheduler has no feedback loop and no estimate: each decision reads the tasks that are
+runnable at that moment.
+
+## Options
+| option | verdict |
+| --- | --- |
+| Nice values | A woken thread waits for the slice of a niced one: p99 2.8 ms against 0.25 ([rebuild-speed.md](rebuild-speed.md)). |
+| `SCHED_IDLE` | It has the best wake-up latency. But an unprivileged thread can never leave it, so a flush that runs at the cutover keeps it, and beside any busy process it gets 0.3% of a core while it holds locks. |
+| **Yield points** (chosen) | `sched_yield` every 0.25 ms hands the core to any thread that the kernel has queued there, the network's and the collector's included. A task that has waited runs for a seventh of its wait, which is its minimum share. Code without a yield point runs at normal priority. |
+
+Peer copies of a building generation are paced too, and move chunks of 256 KB: an array of 1 MB is a humongous allocation in a 4 GB heap.
