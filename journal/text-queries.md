@@ -33,3 +33,14 @@ counts as one clause whatever its length.
 - A repeated entry of `fields` has its last boost, but the boosts of different patterns multiply.
 - Only `byte` and `short` accept bounds beyond their type. `integer`, `long` and `float` get 400.
 - The `boost` of a `function_score` goes to its inner query.
+
+## Analysis components that can fail
+
+Most new filters come from Lucene's factories, with an in-memory resource loader for inline word lists. Three kinds can
+fail on a short text, where the earlier ones could only produce a term that is too long: regular expressions backtrack
+or overflow the stack, shingles multiply lengths, and word delimiters after a filter that repeats tokens yield offsets
+that Lucene's writer refuses. A replica must never be the first to notice, so such a filter declares an infinite
+expansion, and home analyzes every value of its fields.
+
+A timeout for regular expressions would let replicas disagree. RE2/J has no look-around, which the usual camel-case
+pattern needs. So the text is first matched through a `CharSequence` that counts reads, at the cost of matching twice.

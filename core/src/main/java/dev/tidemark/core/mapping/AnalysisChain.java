@@ -10,10 +10,22 @@ import org.apache.lucene.analysis.Tokenizer;
 
 /** A custom analyzer or normalizer: character filters, a tokenizer and token filters. */
 final class AnalysisChain extends Analyzer {
-    /** A character filter or a token filter, with the most characters or tokens that it emits for one. */
-    record Filter<T>(UnaryOperator<T> operator, double maxExpansion) {
+    /**
+     * A character filter or a token filter.
+     *
+     * @param maxExpansion the most characters or tokens that it emits for one
+     * @param overlapsTokens it emits tokens of several lengths at each position, so its graph has exponentially many paths
+     */
+    record Filter<T>(UnaryOperator<T> operator, double maxExpansion, boolean overlapsTokens) {
+        /** The expansion of a filter whose output can be invalid for a text of any length, so that every text is checked. */
+        static final double UNPREDICTABLE = Double.POSITIVE_INFINITY;
+
         Filter(UnaryOperator<T> operator) {
             this(operator, 1);
+        }
+
+        Filter(UnaryOperator<T> operator, double maxExpansion) {
+            this(operator, maxExpansion, false);
         }
     }
 
@@ -40,6 +52,10 @@ final class AnalysisChain extends Analyzer {
         return analyzer instanceof AnalysisChain chain
                 ? getCharacterExpansion(chain) * multiplyExpansions(chain.tokenFilters)
                 : 1;
+    }
+
+    boolean overlapsTokens() {
+        return tokenFilters.stream().anyMatch(Filter::overlapsTokens);
     }
 
     private static double multiplyExpansions(List<? extends Filter<?>> filters) {

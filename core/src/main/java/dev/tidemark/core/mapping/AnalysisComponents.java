@@ -4,10 +4,13 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.AnalysisChain.Filter;
 import java.io.Reader;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
-import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.StopFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
@@ -20,18 +23,86 @@ import org.apache.lucene.analysis.core.UpperCaseFilter;
 import org.apache.lucene.analysis.core.WhitespaceTokenizer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.analysis.miscellaneous.LengthFilter;
+import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
 import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
 import org.apache.lucene.analysis.miscellaneous.TrimFilter;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
+import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
+import org.apache.lucene.analysis.ngram.NGramTokenizer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
+import org.apache.lucene.analysis.th.ThaiTokenizer;
 
 /** Creates the parts of a custom analyzer from their definitions. */
 final class AnalysisComponents {
     private static final int MAX_TOKEN_LENGTH = 255;
 
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[\\\\ntr])");
+
+    /** A tokenizer, with the most tokens that it emits for one character. */
+    record Source(Supplier<Tokenizer> factory, double maxExpansion) {
+        static final Source KEYWORD = new Source(KeywordTokenizer::new, 1);
+    }
+
+    record GramLengths(int minimum, int maximum) {
+        static GramLengths readLengths(JsonObjectReader definition) {
+            int minimum = definition.getInt("min_gram", 1, 1, MAX_TOKEN_LENGTH);
+            return new GramLengths(minimum, definition.getInt("max_gram", 2, minimum, MAX_TOKEN_LENGTH));
+        }
+
+        int countTokensPerCharacter() {
+            return (maximum - minimum + 1) * TokenCounter.countTermTokens(4 * maximum);
+        }
+    }
+
     private AnalysisComponents() {}
 
-    static Supplier<Tokenizer> createTokenizer(JsonObjectReader definition) {
+    static Source createTokenizer(JsonObjectReader definition) {
+        String type = definition.getString("type");
+        if (!type.equals("ngram") && !type.equals("edge_ngram")) {
+            return new Source(createWordTokenizer(definition), 1);
+        }
+        GramLengths lengths = GramLengths.readLengths(definition);
+        IntPredicate tokenCharacters = parseTokenCharacters(definition);
+        return new Source(
+                () -> type.equals("ngram")
+                        ? new NGramTokenizer(lengths.minimum(), lengths.maximum()) {
+                            @Override
+                            protected boolean isTokenChar(int character) {
+                                return tokenCharacters.test(character);
+                            }
+                        }
+                        : new EdgeNGramTokenizer(lengths.minimum(), lengths.maximum()) {
+                            @Override
+                            protected boolean isTokenChar(int character) {
+                                return tokenCharacters.test(character);
+                            }
+                        },
+                lengths.countTokensPerCharacter());
+    }
+
+    private static IntPredicate parseTokenCharacters(JsonObjectReader definition) {
+        return definition.listStrings("token_chars").stream()
+                .distinct()
+                .<IntPredicate>map(name -> switch (name) {
+                    case "letter" -> Character::isLetter;
+                    case "digit" -> Character::isDigit;
+                    case "whitespace" -> Character::isWhitespace;
+                    case "punctuation", "symbol" -> {
+                        Pattern category = Pattern.compile(name.equals("symbol") ? "\\p{S}" : "\\p{P}");
+                        yield character ->
+                                category.matcher(Character.toString(character)).matches();
+                    }
+                    case "custom" -> {
+                        String characters = definition.getString("custom_token_chars");
+                        yield character -> characters.indexOf(character) >= 0;
+                    }
+                    default -> throw definition.createError("has the unknown [token_chars] class [" + name + "]");
+                })
+                .reduce(IntPredicate::or)
+                .orElse(_ -> true);
+    }
+
+    private static Supplier<Tokenizer> createWordTokenizer(JsonObjectReader definition) {
         String type = definition.getString("type");
         return switch (type) {
             case "standard" -> {
@@ -48,6 +119,7 @@ final class AnalysisComponents {
             }
             case "keyword" -> KeywordTokenizer::new;
             case "letter" -> LetterTokenizer::new;
+            case "thai" -> ThaiTokenizer::new;
             default -> throw definition.createError("has the unsupported tokenizer type [" + type + "]");
         };
     }
@@ -57,23 +129,40 @@ final class AnalysisComponents {
     }
 
     static Filter<Reader> createCharacterFilter(JsonObjectReader definition) {
-        if (definition.getChoice("type", "html_strip", "mapping").equals("html_strip")) {
-            return new Filter<>(HTMLStripCharFilter::new);
-        }
+        return switch (definition.getChoice("type", "html_strip", "mapping", "pattern_replace")) {
+            case "html_strip" -> new Filter<>(HTMLStripCharFilter::new);
+            case "mapping" -> createMappingFilter(definition);
+            default -> new BoundedPattern(definition).createCharacterFilter();
+        };
+    }
+
+    private static String decodeEscapes(String text) {
+        return ESCAPE.matcher(text)
+                .replaceAll(escape -> Matcher.quoteReplacement(
+                        escape.group(1).length() == 1
+                                ? escape.group().translateEscapes()
+                                : Character.toString(
+                                        Integer.parseInt(escape.group(1).substring(1), 16))));
+    }
+
+    private static Filter<Reader> createMappingFilter(JsonObjectReader definition) {
         NormalizeCharMap.Builder builder = new NormalizeCharMap.Builder();
         double maxExpansion = 1;
         for (String rule : definition.listStrings("mappings")) {
-            String[] sides = rule.split("=>", -1);
-            if (sides.length != 2
-                    || rule.contains("\\")
-                    || sides[1].trim().length() > 4 * sides[0].trim().length()) {
-                throw definition.createError("has the invalid rule [" + rule
-                        + "]; expected [a => b] without escapes, where b is at most 4 times as long as a");
+            List<String> sides = Stream.of(rule.split("=>", -1))
+                    .map(side -> decodeEscapes(side.trim()))
+                    .toList();
+            if (sides.size() != 2
+                    || ESCAPE.matcher(rule).replaceAll("").contains("\\")
+                    || sides.get(1).length()
+                            > CountingCharFilter.MAX_EXPANSION * sides.get(0).length()) {
+                throw definition.createError(
+                        "has the invalid rule [" + rule + "]; expected [a => b], where b is at most "
+                                + CountingCharFilter.MAX_EXPANSION + " times as long as a");
             }
-            builder.add(sides[0].trim(), sides[1].trim());
+            builder.add(sides.get(0), sides.get(1));
             maxExpansion = Math.max(
-                    maxExpansion,
-                    (double) sides[1].trim().length() / sides[0].trim().length());
+                    maxExpansion, (double) sides.get(1).length() / sides.get(0).length());
         }
         NormalizeCharMap rules = builder.build();
         return new Filter<>(input -> new MappingCharFilter(rules, input), maxExpansion);
@@ -84,7 +173,13 @@ final class AnalysisComponents {
             JsonObjectReader definition, Analyzer precedingChain, SynonymCompiler synonyms) {
         String type = definition.getString("type");
         return switch (type) {
-            case "lowercase" -> new Filter<>(LowerCaseFilter::new);
+            case "unique" ->
+                new Filter<>(
+                        definition.getBoolean("only_on_same_position", false)
+                                ? RemoveDuplicatesTokenFilter::new
+                                : UniqueTokenFilter::new);
+            case "pattern_replace" ->
+                new BoundedPattern(definition).createTokenFilter(definition.getBoolean("all", true));
             case "uppercase" -> new Filter<>(UpperCaseFilter::new);
             case "trim" -> new Filter<>(TrimFilter::new);
             case "asciifolding" -> {
@@ -111,16 +206,16 @@ final class AnalysisComponents {
                 yield new Filter<>(input -> new LengthFilter(input, minimum, maximum));
             }
             case "edge_ngram" -> {
-                int minimum = definition.getInt("min_gram", 1, 1, MAX_TOKEN_LENGTH);
-                int maximum = definition.getInt("max_gram", 2, minimum, MAX_TOKEN_LENGTH);
+                GramLengths lengths = GramLengths.readLengths(definition);
                 boolean preserveOriginal = definition.getBoolean("preserve_original", false);
                 yield new Filter<>(
-                        input -> new EdgeNGramTokenFilter(input, minimum, maximum, preserveOriginal),
-                        maximum - minimum + (preserveOriginal ? 2 : 1));
+                        input ->
+                                new EdgeNGramTokenFilter(input, lengths.minimum(), lengths.maximum(), preserveOriginal),
+                        lengths.maximum() - lengths.minimum() + (preserveOriginal ? 2 : 1));
             }
             case "synonym", "synonym_graph" ->
                 synonyms.createFilter(definition, type.equals("synonym_graph"), precedingChain);
-            default -> throw definition.createError("has the unsupported token filter type [" + type + "]");
+            default -> new FactoryFilters(definition).createFilter(type);
         };
     }
 

@@ -2,6 +2,7 @@ package dev.tidemark.core.mapping;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.mapping.AnalysisChain.Filter;
 import java.io.Reader;
 import java.util.ArrayList;
@@ -12,18 +13,21 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
+import org.apache.lucene.analysis.StopFilter;
 import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.core.KeywordAnalyzer;
 import org.apache.lucene.analysis.core.KeywordTokenizer;
 import org.apache.lucene.analysis.core.SimpleAnalyzer;
 import org.apache.lucene.analysis.core.StopAnalyzer;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
+import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,7 +35,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** The analyzers and normalizers of one index: the built-in ones and those of its {@code analysis}. Thread-safe. */
 public final class Analyzers {
     private static final String ERROR_TYPE = "illegal_argument_exception";
-    private static final Set<String> NORMALIZER_FILTERS = Set.of("lowercase", "uppercase", "asciifolding", "trim");
+    private static final Set<String> NORMALIZER_FILTERS =
+            Set.of("lowercase", "uppercase", "asciifolding", "trim", "elision", "pattern_replace");
 
     /** Irish and Turkish treat some capital letters of ASCII specially, and Thai has another tokenizer. */
     private static final Set<String> NON_WORD_LANGUAGES = Set.of("irish", "thai", "turkish");
@@ -58,7 +63,7 @@ public final class Analyzers {
                 .forEach(entry ->
                         createComponent("char_filter", entry.getKey(), AnalysisComponents::createCharacterFilter));
         reader.listProperties("filter")
-                .forEach(entry -> createChain(List.of(), KeywordTokenizer::new, List.of(entry.getKey())));
+                .forEach(entry -> createChain(List.of(), AnalysisComponents.Source.KEYWORD, List.of(entry.getKey())));
         reader.listProperties("analyzer").forEach(entry -> getAnalyzer(entry.getKey()));
         normalizers.put(
                 "lowercase",
@@ -72,7 +77,38 @@ public final class Analyzers {
     /** Returns the analyzer {@code name}, or throws {@link IllegalArgumentException}. */
     public Analyzer getAnalyzer(String name) {
         String resolvedName = name.equals("default") && !isDefined(name) ? "standard" : name;
-        return analyzers.computeIfAbsent(resolvedName, key -> createComponent("analyzer", key, this::createAnalyzer));
+        // As in OpenSearch, cross_fields does not group the default analyzer with the one named "standard".
+        return analyzers.computeIfAbsent(name, _ -> createComponent("analyzer", resolvedName, this::createAnalyzer));
+    }
+
+    /**
+     * Reads {@code tokenizer}, {@code filter} and {@code char_filter}, whose elements are names or definitions. Returns
+     * null if there are none. The caller closes the result.
+     */
+    public @Nullable Analyzer createInlineAnalyzer(JsonObjectReader request) {
+        ObjectNode definitions = Json.MAPPER.createObjectNode();
+        ObjectNode chain = Json.MAPPER.createObjectNode();
+        for (String kind : List.of("tokenizer", "filter", "char_filter")) {
+            for (JsonNode component : request.listNodes(kind)) {
+                String name = Integer.toString(chain.withArrayProperty(kind).size());
+                chain.withArrayProperty(kind).add(name);
+                definitions
+                        .withObjectProperty(kind)
+                        .set(name, component.isString() ? getDefinition(kind, component.asString()) : component);
+            }
+        }
+        if (chain.isEmpty()) {
+            return null;
+        }
+        definitions
+                .putObject("analyzer")
+                .set("default", chain.put("tokenizer", chain.has("tokenizer") ? "0" : "keyword"));
+        return new Analyzers(definitions, Layout.CURRENT_INDEXING_VERSION).getAnalyzer("default");
+    }
+
+    /** Returns whether a query may enumerate the paths through the tokens of {@code analyzer}. */
+    public static boolean allowsGraphQueries(Analyzer analyzer) {
+        return !(analyzer instanceof AnalysisChain chain && chain.overlapsTokens());
     }
 
     /** Returns whether {@code analyzer} meets the conditions of a {@link WordTextField}. */
@@ -93,7 +129,7 @@ public final class Analyzers {
         return analysis.path("analyzer").has(analyzerName);
     }
 
-    Analyzer getNormalizer(String name) {
+    public Analyzer getNormalizer(String name) {
         Analyzer normalizer = normalizers.get(name);
         if (normalizer == null) {
             throw new IllegalArgumentException("unknown normalizer [" + name + "]");
@@ -106,7 +142,9 @@ public final class Analyzers {
         JsonNode definition = analysis.path(kind).get(name);
         if (definition == null) {
             ObjectNode builtIn = Json.MAPPER.createObjectNode().put("type", name);
-            return name.equals("edge_ngram") && indexingVersion >= 2 ? builtIn.put("max_gram", 1) : builtIn;
+            return kind.equals("filter") && name.equals("edge_ngram") && indexingVersion >= 2
+                    ? builtIn.put("max_gram", 1)
+                    : builtIn;
         }
         if (indexingVersion < 2 || !(definition instanceof ObjectNode parameters)) {
             return definition;
@@ -149,6 +187,18 @@ public final class Analyzers {
             case "simple" -> new SimpleAnalyzer();
             case "whitespace" -> new WhitespaceAnalyzer();
             case "keyword" -> new KeywordAnalyzer();
+            case "snowball" -> {
+                definition.getChoice("language", "english");
+                CharArraySet stopWords = AnalysisComponents.getStopWords(definition, "_english_", false);
+                yield new AnalysisChain(
+                        List.of(),
+                        StandardTokenizer::new,
+                        List.of(
+                                new Filter<>(EnglishPossessiveFilter::new),
+                                new Filter<>(LowerCaseFilter::new),
+                                new Filter<>(input -> new StopFilter(input, stopWords)),
+                                new Filter<>(Languages.createStemmer("porter2"))));
+            }
             case "stop" -> new StopAnalyzer(AnalysisComponents.getStopWords(definition, "_english_", false));
             default -> {
                 Languages.Language language = Languages.findLanguage(type);
@@ -170,27 +220,30 @@ public final class Analyzers {
         List<String> filterNames = definition.listStrings("filter");
         for (String name : filterNames) {
             JsonNode filter = analysis.path("filter").path(name);
-            if (!NORMALIZER_FILTERS.contains(filter.path("type").asString(name)) || filter.has("preserve_original")) {
+            String type = filter.path("type").asString(name);
+            if (!(NORMALIZER_FILTERS.contains(type) || FactoryFilters.NORMALIZING_TYPES.contains(type))
+                    || filter.has("preserve_original")) {
                 throw definition.createError("cannot use the filter [" + name + "], which may not yield one token");
             }
         }
-        return createChain(definition.listStrings("char_filter"), KeywordTokenizer::new, filterNames);
+        return createChain(definition.listStrings("char_filter"), AnalysisComponents.Source.KEYWORD, filterNames);
     }
 
     private Analyzer createChain(
-            List<String> characterFilterNames, Supplier<Tokenizer> tokenizer, List<String> filterNames) {
+            List<String> characterFilterNames, AnalysisComponents.Source tokenizer, List<String> filterNames) {
         List<Filter<Reader>> characterFilters = characterFilterNames.stream()
                 .map(name -> createComponent("char_filter", name, AnalysisComponents::createCharacterFilter))
                 .toList();
         List<Filter<TokenStream>> filters = new ArrayList<>();
+        filters.add(new Filter<>(UnaryOperator.identity(), tokenizer.maxExpansion()));
         for (String name : filterNames) {
-            try (Analyzer precedingChain = new AnalysisChain(characterFilters, tokenizer, filters)) {
+            try (Analyzer precedingChain = new AnalysisChain(characterFilters, tokenizer.factory(), filters)) {
                 filters.add(createComponent(
                         "filter",
                         name,
                         definition -> AnalysisComponents.createTokenFilter(definition, precedingChain, synonyms)));
             }
         }
-        return new AnalysisChain(characterFilters, tokenizer, filters);
+        return new AnalysisChain(characterFilters, tokenizer.factory(), filters);
     }
 }

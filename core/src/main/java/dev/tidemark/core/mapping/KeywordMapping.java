@@ -37,6 +37,10 @@ public final class KeywordMapping extends FieldMapping {
         fieldType.freeze();
     }
 
+    public @Nullable Analyzer findNormalizer() {
+        return normalizer;
+    }
+
     /** Returns the term under which {@code text} is indexed. */
     public BytesRef normalizeTerm(String text) {
         return normalizer == null ? new BytesRef(text) : normalizer.normalize(getName(), text);

@@ -109,20 +109,21 @@ final class Languages {
         return LANGUAGES.get(name);
     }
 
+    static boolean hasSnowballStemmer(String className) {
+        return Languages.class.getClassLoader().getResource("org/tartarus/snowball/ext/" + className + "Stemmer.class")
+                != null;
+    }
+
     static UnaryOperator<TokenStream> createStemmer(String name) {
         if (!name.matches("[a-z]+(_[a-z]+)?2?")) {
             throw new IllegalArgumentException("unknown stemmer [" + name + "]");
         }
         String factoryName =
                 STEMMER_FACTORIES.getOrDefault(name, name.replaceFirst("^(light|minimal)_(.*)", "$2$1") + "Stem");
-        String language = name.equals("porter2") ? "english" : name;
+        String language = name.equals("porter2") ? "english" : name.equals("german2") ? "german" : name;
         String snowballName = Character.toUpperCase(language.charAt(0)) + language.substring(1);
         try {
-            if (!STEMMER_FACTORIES.containsKey(name)
-                    && Languages.class
-                                    .getClassLoader()
-                                    .getResource("org/tartarus/snowball/ext/" + snowballName + "Stemmer.class")
-                            != null) {
+            if (!STEMMER_FACTORIES.containsKey(name) && hasSnowballStemmer(snowballName)) {
                 return input -> new SnowballFilter(input, snowballName);
             }
             return TokenFilterFactory.forName(factoryName, new HashMap<>())::create;

@@ -185,7 +185,7 @@ public final class Schema {
         return values.get(fieldIndex).equals(trueValue);
     }
 
-    /** Delegates to the index analyzer of each text field. */
+    /** Delegates to the index analyzer of each text field, and to the normalizer of each keyword field. */
     private final class FieldAnalyzer extends DelegatingAnalyzerWrapper {
         FieldAnalyzer() {
             super(PER_FIELD_REUSE_STRATEGY);
@@ -193,9 +193,12 @@ public final class Schema {
 
         @Override
         protected Analyzer getWrappedAnalyzer(String fieldName) {
-            return mappingsByPath.get(fieldName) instanceof TextMapping text
-                    ? text.getIndexAnalyzer()
-                    : analyzers.getAnalyzer("keyword");
+            Analyzer fieldAnalyzer = switch (mappingsByPath.get(fieldName)) {
+                case TextMapping text -> text.getIndexAnalyzer();
+                case KeywordMapping keyword -> keyword.findNormalizer();
+                case null, default -> null;
+            };
+            return fieldAnalyzer == null ? analyzers.getAnalyzer("keyword") : fieldAnalyzer;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.core.mapping;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,6 +8,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
@@ -38,9 +40,10 @@ public final class TextMapping extends FieldMapping {
         searchAnalyzer = analyzers.getAnalyzer(parameters.getString(
                 "search_analyzer", analyzers.getDefaultSearchName(parameters.findString("analyzer"))));
         double characterExpansion = AnalysisChain.getCharacterExpansion(indexAnalyzer);
-        uncheckedLength = characterExpansion > CountingCharFilter.MAX_EXPANSION
-                ? 0
-                : (int) (IndexWriter.MAX_TERM_LENGTH / (MAX_BYTES_PER_CHARACTER * characterExpansion));
+        uncheckedLength =
+                characterExpansion > CountingCharFilter.MAX_EXPANSION || Double.isInfinite(getMaxTokensPerByte())
+                        ? 0
+                        : (int) (IndexWriter.MAX_TERM_LENGTH / (MAX_BYTES_PER_CHARACTER * characterExpansion));
         usesStandardDefaults = indexAnalyzer instanceof StandardAnalyzer standard
                 && standard.getStopwordSet().isEmpty()
                 && standard.getMaxTokenLength() == StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH;
@@ -94,7 +97,7 @@ public final class TextMapping extends FieldMapping {
             return;
         }
         if (text.length() > uncheckedLength) {
-            checkTermLengths(text);
+            checkTokens(text);
         }
         if (document != null) {
             document.accept(
@@ -107,15 +110,23 @@ public final class TextMapping extends FieldMapping {
         }
     }
 
-    private void checkTermLengths(String text) {
+    private void checkTokens(String text) {
         if (indexAnalyzer instanceof StandardAnalyzer) {
             return; // It splits tokens at 255 characters.
         }
         try (TokenStream tokens = indexAnalyzer.tokenStream(getName(), text)) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
+            OffsetAttribute offsets = tokens.addAttribute(OffsetAttribute.class);
+            int lastStartOffset = 0;
             tokens.reset();
             while (tokens.incrementToken()) {
                 KeywordMapping.checkTermLength(getName(), term.getBytesRef());
+                // Lucene's index writer refuses this even for a field without offsets.
+                if (offsets.startOffset() < lastStartOffset) {
+                    throw ApiException.illegalArgument("the analyzer of field [" + getName()
+                            + "] yields token offsets that go backwards; change the order of its filters");
+                }
+                lastStartOffset = offsets.startOffset();
             }
             tokens.end();
         } catch (IOException e) {

@@ -70,7 +70,7 @@ class LayoutsTest {
             {'settings': {'number_of_shards': 0}} | number_of_shards
             {'settings': {'number_of_shards': 1, 'index.number_of_shards': 2}} | number_of_shards
             {'settings': {'sort.field': 'absent'}} | absent
-            {'settings': {'analysis.filter.f.type': 'shingle'}} | shingle
+            {'settings': {'analysis.filter.f.type': 'hunspell'}} | hunspell
             {'settings': {'analysis.filter.f': {'type': 'stemmer', 'language': 'klingon'}}} | klingon
             {'settings': {'analysis.filter.f': {'type': 'synonym', 'synonyms_path': 'a.txt'}}} | synonyms_path
             {'mappings': {'dynamic': true}} | dynamic

@@ -50,7 +50,7 @@ final class AliasRoutes {
         }
         for (String path :
                 List.of("/_alias", "/_aliases", "/_alias/{alias}", "/{index}/_alias", "/{index}/_alias/{alias}")) {
-            routes.add(indexes.createCatalogRoute("GET|HEAD " + path, AliasRoutes::describeAliases));
+            routes.add(indexes.createCatalogRoute("GET|HEAD " + path, Access.READ, AliasRoutes::describeAliases));
         }
         return routes;
     }

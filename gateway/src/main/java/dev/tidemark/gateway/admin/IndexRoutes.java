@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
@@ -29,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that create, describe, refresh and delete indexes. */
@@ -51,9 +53,16 @@ public final class IndexRoutes {
     private final RegionWaiter waiter;
     private final ReadProtocol protocol;
     private final Settings settings;
+    private final Executor workers;
 
     public IndexRoutes(
-            HomeCalls home, RegionReader reader, RegionWaiter waiter, ReadProtocol protocol, Settings settings) {
+            HomeCalls home,
+            RegionReader reader,
+            RegionWaiter waiter,
+            ReadProtocol protocol,
+            Settings settings,
+            Executor workers) {
+        this.workers = workers;
         this.settings = settings;
         this.home = home;
         this.reader = reader;
@@ -86,6 +95,22 @@ public final class IndexRoutes {
             routes.add(createDescribeRoute("GET " + prefix + "_settings", "settings"));
             routes.add(createRoute("POST|GET " + prefix + "_refresh", Access.READ, Set.of(), this::refreshIndexes));
         }
+        // A request may define analysis components, which only an administrator may make a node run.
+        routes.add(createCatalogRoute(
+                        "GET|POST /{index}/_analyze",
+                        Access.ADMIN,
+                        (request, region, indexes) -> AnalyzeOperation.analyzeTexts(
+                                request,
+                                Schema.of(indexes.getFirst()
+                                        .getActiveGeneration(region)
+                                        .layout())))
+                .withBody());
+        routes.add(createCatalogRoute(
+                        "GET|POST /_analyze",
+                        Access.ADMIN,
+                        (request, _, _) ->
+                                AnalyzeOperation.analyzeTexts(request, Schema.of(new Layout(1, 0, false, "{}", "{}"))))
+                .withBody());
         return routes;
     }
 
@@ -156,7 +181,7 @@ public final class IndexRoutes {
     }
 
     private Route createDescribeRoute(String signature, String... sections) {
-        return createCatalogRoute(signature, (_, region, indexes) -> {
+        return createCatalogRoute(signature, Access.READ, (_, region, indexes) -> {
             ObjectNode body = Json.MAPPER.createObjectNode();
             for (IndexMetadata index : indexes) {
                 Layout layout = index.getActiveGeneration(region).layout();
@@ -172,14 +197,14 @@ public final class IndexRoutes {
     }
 
     /** Reads the catalog at this region's read point, so it also works while home is unreachable. */
-    Route createCatalogRoute(String signature, CatalogRenderer renderer) {
-        return createRoute(signature, Access.READ, FRESHNESS_PARAMETERS, request -> {
+    Route createCatalogRoute(String signature, Access access, CatalogRenderer renderer) {
+        return createRoute(signature, access, FRESHNESS_PARAMETERS, request -> {
             String indexName = request.findIndexName();
             return request.cancelOnDisconnect(reader.read(
                             protocol.parseDemand(request),
                             session -> CompletableFuture.completedFuture(
                                     RegionWaiter.selectIndexes(session.getCatalog(), indexName))))
-                    .thenApply(result -> describeIndexes(result, request, renderer));
+                    .thenApplyAsync(result -> describeIndexes(result, request, renderer), workers);
         });
     }
 

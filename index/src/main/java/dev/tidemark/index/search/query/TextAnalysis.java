@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.query;
 
+import dev.tidemark.core.mapping.Analyzers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.lucene.analysis.Analyzer;
@@ -22,6 +23,7 @@ final class TextAnalysis extends QueryBuilder {
     TextAnalysis(Analyzer textAnalyzer, QueryBudget budget) {
         super(textAnalyzer);
         this.budget = budget;
+        setEnableGraphQueries(Analyzers.allowsGraphQueries(textAnalyzer));
     }
 
     /** Returns whether nothing follows the last token of the analyzed text, so that the token may be incomplete. */

@@ -3,6 +3,7 @@ package dev.tidemark.index.search.query;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.GeoPointMapping;
+import dev.tidemark.core.mapping.KeywordMapping;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.TextMapping;
 import dev.tidemark.index.search.SourceFilter;
@@ -148,8 +149,7 @@ final class TextQueries {
     Query createQuery(String text, Map<FieldMapping, Float> boosts) {
         Map<Object, Map<FieldMapping, Float>> groups = new LinkedHashMap<>();
         boosts.forEach((field, boost) -> groups.computeIfAbsent(
-                        options.crossFields ? Optional.ofNullable(findAnalyzer(field)) : field,
-                        _ -> new LinkedHashMap<>())
+                        options.crossFields ? getGroupKey(field) : field, _ -> new LinkedHashMap<>())
                 .put(field, boost));
         List<Query> disjuncts = new ArrayList<>();
         for (Map<FieldMapping, Float> group : groups.values()) {
@@ -161,6 +161,13 @@ final class TextQueries {
             }
         }
         return disjuncts.isEmpty() ? null : QueryParser.combineDisjuncts(disjuncts, options.tieBreaker);
+    }
+
+    private Optional<Analyzer> getGroupKey(FieldMapping field) {
+        return Optional.ofNullable(
+                options.analyzer == null && field instanceof KeywordMapping keyword
+                        ? keyword.findNormalizer()
+                        : findAnalyzer(field));
     }
 
     @Nullable
