@@ -66,7 +66,7 @@ class ToolCommandsIT {
         Path file = Files.writeString(
                 directory.resolve("items.csv"),
                 "id;title;price\n1;oak desks;1,5\n2;red chair;20\n3;lamp\n2;blue chair;30\n");
-        assertThat(runCommand(1, "load --index items", url, file.toString()))
+        assertThat(runCommand(1, "load --index items --type price=double", url, file.toString()))
                 .contains("line 4 rejected", "3 saved (1 replaced the same id), 1 rejected");
         assertThat(cluster.execute(REMOTE, "GET", "/items/_doc/2", "")
                         .at("/_source/price")

@@ -65,6 +65,8 @@ final class FakeCluster implements AutoCloseable {
 
     FakeCluster(Defect defect) throws IOException {
         this.defect = defect;
+        // By default the server closes idle connections beyond 200, which races with their next request after a stall.
+        System.setProperty("sun.net.httpserver.maxIdleConnections", "10000");
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
         server.createContext("/", this::handleRequest);
         server.start();
