@@ -33,7 +33,7 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     private final Path path;
     private final IndexMetrics metrics;
-    private final MergeSpace mergeSpace;
+    private final DiskBudget diskBudget;
     private final MappingBudget mappingBudget;
     private final IOFunction<Path, Directory> directoryFactory;
     private final long bufferBudgetBytes = Runtime.getRuntime().maxMemory() / 8;
@@ -67,9 +67,10 @@ public final class LuceneNodeStorage implements NodeStorage {
         this.metrics = metrics;
         this.directoryFactory = directoryFactory;
         // Unlike a FileStore, this reports 0 on an error, which must not end a merge that the writer has registered.
-        mergeSpace = new MergeSpace(
+        diskBudget = new DiskBudget(
                 Runtime.getRuntime().availableProcessors(),
                 () -> path.toFile().getUsableSpace(),
+                () -> path.toFile().getTotalSpace(),
                 () -> backfillCount.get() > 0);
     }
 
@@ -106,7 +107,7 @@ public final class LuceneNodeStorage implements NodeStorage {
 
     @Override
     public DiskPressure measureDiskPressure(DiskPressure previous) {
-        return previous.update(path.toFile().getUsableSpace(), path.toFile().getTotalSpace());
+        return diskBudget.measurePressure(previous);
     }
 
     /** Makes every block of every open file be verified again before it is next read. */
@@ -136,8 +137,8 @@ public final class LuceneNodeStorage implements NodeStorage {
         return mappingBudget;
     }
 
-    MergeSpace getMergeSpace() {
-        return mergeSpace;
+    DiskBudget getDiskBudget() {
+        return diskBudget;
     }
 
     IndexMetrics getMetrics() {

@@ -25,6 +25,7 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.StandardDirectoryReader;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOUtils;
@@ -60,6 +61,7 @@ final class LuceneWriter implements ShardWriter {
     private final Object syncLock = new Object();
     private Set<String> syncedFiles = Set.of();
     private volatile @Nullable String unindexedDocumentError;
+    private volatile long segmentBytes;
     private volatile long bufferBytes = MAX_BUFFER_BYTES;
 
     // The fields below are guarded by this.
@@ -88,12 +90,11 @@ final class LuceneWriter implements ShardWriter {
         this.unindexedDocumentError = unindexedDocumentError;
         metrics = node.getMetrics();
         directory = new ScratchDirectory(node.openDirectory(path));
-        mergePolicy = new ShardMergePolicy(
-                node.getMergeSpace()::getFreeBytes, node.getMappingBudget()::requiresCompoundFiles);
+        mergePolicy = new ShardMergePolicy(node.getDiskBudget(), node.getMappingBudget()::requiresCompoundFiles);
         IndexWriterConfig config = WriterConfigs.createConfig(
                 schema,
                 mergePolicy,
-                node.getMergeSpace(),
+                node.getDiskBudget(),
                 this::runTask,
                 segment -> warmSegments(List.of(segment)),
                 failure -> {
@@ -225,8 +226,11 @@ final class LuceneWriter implements ShardWriter {
             buffered = new BufferedIndex(
                     writer,
                     schema,
-                    () -> trackReader(node.getMappingBudget().reserveMappings(DirectoryReader.open(writer))),
-                    flush -> runTask(WorkClass.APPLY, flush),
+                    this::openReader,
+                    flush -> {
+                        node.getDiskBudget().checkFlush(segmentBytes);
+                        runTask(WorkClass.APPLY, flush);
+                    },
                     this::warmSegments,
                     this::reportUnindexed);
         }
@@ -267,7 +271,14 @@ final class LuceneWriter implements ShardWriter {
         return new LuceneSnapshot(shard.indexId(), index.getBase(), leaves, this);
     }
 
-    private DirectoryReader trackReader(DirectoryReader reader) {
+    private DirectoryReader openReader() throws IOException {
+        DirectoryReader reader = node.getMappingBudget().reserveMappings(DirectoryReader.open(writer));
+        try {
+            segmentBytes = ShardMergePolicy.sumSegmentBytes(((StandardDirectoryReader) reader).getSegmentInfos());
+        } catch (IOException e) {
+            IOUtils.closeWhileHandlingException(reader);
+            throw e;
+        }
         referenceCount.incrementAndGet();
         reader.getReaderCacheHelper().addClosedListener(_ -> releaseReference());
         return reader;

@@ -3,7 +3,6 @@ package dev.tidemark.index.lucene;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.apache.lucene.index.MergeTrigger;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
@@ -30,12 +29,7 @@ final class ShardMergePolicy extends TieredMergePolicy {
     private static final double BACKFILL_SEGMENTS_PER_TIER = 32;
     private static final double BACKFILL_DELETED_PERCENT = 50;
 
-    /** On a disk that fills, a merge of a fifth of the free space can still start when half of that space is gone. */
-    private static final double FREE_SPACE_SHARE = 0.2;
-
-    private static final double MIN_LOW_SPACE_LIMIT_MEGABYTES = 256;
-
-    private final LongSupplier freeBytes;
+    private final DiskBudget diskBudget;
     private final BooleanSupplier requiresCompoundFiles;
     private final double segmentsPerTier = getSegmentsPerTier();
 
@@ -44,15 +38,23 @@ final class ShardMergePolicy extends TieredMergePolicy {
 
     private volatile boolean backfilling;
 
-    ShardMergePolicy(LongSupplier freeBytes, BooleanSupplier requiresCompoundFiles) {
+    ShardMergePolicy(DiskBudget diskBudget, BooleanSupplier requiresCompoundFiles) {
         this.requiresCompoundFiles = requiresCompoundFiles;
-        this.freeBytes = freeBytes;
+        this.diskBudget = diskBudget;
         setFloorSegmentMB(FLOOR_SEGMENT_MEGABYTES);
     }
 
     @Override
     public boolean useCompoundFile(SegmentInfos segments, SegmentCommitInfo newSegment, MergeContext context) {
         return requiresCompoundFiles.getAsBoolean();
+    }
+
+    static long sumSegmentBytes(SegmentInfos segments) throws IOException {
+        long byteCount = 0;
+        for (SegmentCommitInfo segment : segments) {
+            byteCount += segment.sizeInBytes();
+        }
+        return byteCount;
     }
 
     void setBackfilling(boolean backfilling) {
@@ -63,18 +65,15 @@ final class ShardMergePolicy extends TieredMergePolicy {
     @Override
     public @Nullable MergeSpecification findMerges(MergeTrigger trigger, SegmentInfos segments, MergeContext context)
             throws IOException {
-        double shardMegabytes = 0;
-        for (SegmentCommitInfo segment : segments) {
-            shardMegabytes += (double) segment.sizeInBytes() / (1 << 20);
-        }
+        double shardMegabytes = (double) sumSegmentBytes(segments) / (1 << 20);
         double limitMegabytes = Math.clamp(
                 shardMegabytes / FULL_SEGMENT_COUNT, MIN_SEGMENT_LIMIT_MEGABYTES, MAX_SEGMENT_LIMIT_MEGABYTES);
-        double spaceMegabytes =
-                Math.max(MIN_LOW_SPACE_LIMIT_MEGABYTES, FREE_SPACE_SHARE * freeBytes.getAsLong() / (1 << 20));
+        double spaceMegabytes = (double) diskBudget.getMaxMergeBytes() / (1 << 20);
         boolean lowSpace = spaceMegabytes < limitMegabytes;
         setMaxMergedSegmentMB(Math.min(limitMegabytes, spaceMegabytes));
         setSegmentsPerTier(backfilling ? BACKFILL_SEGMENTS_PER_TIER : segmentsPerTier);
-        setDeletesPctAllowed(backfilling && !lowSpace ? BACKFILL_DELETED_PERCENT : deletedPercent);
+        double usualPercent = backfilling ? BACKFILL_DELETED_PERCENT : deletedPercent;
+        setDeletesPctAllowed(lowSpace ? Math.min(deletedPercent, diskBudget.getMaxDeletedPercent()) : usualPercent);
         return super.findMerges(
                 trigger, lowSpace ? selectSegments(segments, 2 * spaceMegabytes, context) : segments, context);
     }

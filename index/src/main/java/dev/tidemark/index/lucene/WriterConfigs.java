@@ -32,7 +32,7 @@ final class WriterConfigs {
     static IndexWriterConfig createConfig(
             Schema schema,
             MergePolicy mergePolicy,
-            MergeSpace mergeSpace,
+            DiskBudget diskBudget,
             MergeRunner mergeRunner,
             IndexWriter.IndexReaderWarmer mergeWarmer,
             Consumer<Throwable> onMergeFailure) {
@@ -40,7 +40,7 @@ final class WriterConfigs {
                 .setCodec(new MergeCodec())
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(mergePolicy)
-                .setMergeScheduler(new BackgroundMergeScheduler(mergeSpace, mergeRunner, onMergeFailure))
+                .setMergeScheduler(new BackgroundMergeScheduler(diskBudget, mergeRunner, onMergeFailure))
                 // With a warmer, the merge thread opens the new segment, and the next refresh need not read its files.
                 .setMergedSegmentWarmer(mergeWarmer)
                 .setMaxFullFlushMergeWaitMillis(0)
@@ -69,10 +69,10 @@ final class WriterConfigs {
     private static final class BackgroundMergeScheduler extends ConcurrentMergeScheduler {
         private final Consumer<Throwable> onFailure;
 
-        private final MergeSpace space;
+        private final DiskBudget space;
         private final MergeRunner runner;
 
-        BackgroundMergeScheduler(MergeSpace space, MergeRunner runner, Consumer<Throwable> onFailure) {
+        BackgroundMergeScheduler(DiskBudget space, MergeRunner runner, Consumer<Throwable> onFailure) {
             this.runner = runner;
             this.space = space;
             this.onFailure = onFailure;

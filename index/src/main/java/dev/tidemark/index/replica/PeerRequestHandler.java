@@ -54,7 +54,7 @@ final class PeerRequestHandler {
                 CopyEndNotice.class,
                 loop,
                 (sender, notice) -> manager.findReplica(notice.shard())
-                        .ifPresent(replica -> replica.getKeeper().endLease(sender.node(), notice.commitId())));
+                        .ifPresent(replica -> replica.getCommitManager().endLease(sender.node(), notice.commitId())));
         endpoint.onMessage(CorruptCopyNotice.class, loop, (_, notice) -> manager.scrubReplica(notice.shard()));
     }
 
@@ -94,12 +94,12 @@ final class PeerRequestHandler {
 
     private CompletableFuture<CommitDescription> describeCommit(String peerNode, ShardId shard, boolean exact) {
         Replica replica = getReplica(shard);
-        Commit commit = replica.getKeeper().listCommits().reversed().stream()
+        Commit commit = replica.getCommitManager().listCommits().reversed().stream()
                 .filter(candidate -> !exact || candidate.state().isExact())
                 .findFirst()
                 .orElseThrow(() -> ApiException.unavailable(
                         "shard " + shard + " has no " + (exact ? "exact " : "") + "commit yet"));
-        replica.getKeeper().renewLease(peerNode, commit.id());
+        replica.getCommitManager().renewLease(peerNode, commit.id());
         return readReplica(
                 replica,
                 services.scheduler().getExecutors(shard).disk(),
@@ -113,7 +113,7 @@ final class PeerRequestHandler {
         }
         Replica replica = getReplica(request.shard());
         if (request.openingId() != replica.getOpeningId()
-                || !replica.getKeeper().renewLease(peerNode, request.commitId())) {
+                || !replica.getCommitManager().renewLease(peerNode, request.commitId())) {
             throw ApiException.unavailable("shard " + request.shard() + " has no commit " + request.commitId());
         }
         return readReplica(

@@ -30,7 +30,7 @@ final class PointReplay implements ShardApplier.Owner {
     /** Starts the replay from {@code base}, or from the empty beginning of generation 1. */
     PointReplay(
             ApplierFactory factory,
-            CommitKeeper keeper,
+            CommitManager commitManager,
             ShardStorage storage,
             HeldTicks heldTicks,
             @Nullable Commit base,
@@ -40,7 +40,7 @@ final class PointReplay implements ShardApplier.Owner {
         this.pointSeqNo = pointSeqNo;
         StreamPosition start = base == null ? factory.getInitialPosition() : StreamPosition.ofState(base.state());
         LOG.info("Shard {} reopens the read point {} from seqNo {}", factory.shard(), pointSeqNo, start.seqNo());
-        keeper.submitTask(() -> storage.openWriter(base), writer -> startApplier(writer, start));
+        commitManager.submitTask(() -> storage.openWriter(base), writer -> startApplier(writer, start));
     }
 
     @Override

@@ -59,7 +59,7 @@ final class Replica {
     private final TaskScope scope;
     private final ShardStorage storage;
     private final HeldTicks heldTicks;
-    private final CommitKeeper keeper;
+    private final CommitManager commitManager;
     private final ApplierFactory factory;
     private final ShardFeed feed;
 
@@ -87,10 +87,11 @@ final class Replica {
                         generation.layout(),
                         cause -> services.context().loop().execute(() -> scope.reportFailure(cause)));
         heldTicks = new HeldTicks(held -> scope.releaseResource(executors.live(), held));
-        keeper = new CommitKeeper(services, scope, storage, diskExecutor);
+        commitManager = new CommitManager(services, scope, storage, diskExecutor);
         factory = new ApplierFactory(
                 services, scope, shard, generation, () -> host.getRegion().view());
-        feed = new ShardFeed(factory, storage, keeper, host::getRegion, this::addSnapshot, this::addBackfillResult);
+        feed = new ShardFeed(
+                factory, storage, commitManager, host::getRegion, this::addSnapshot, this::addBackfillResult);
         scope.submitTask(diskExecutor, storage::loadCommits, this::openCommits);
     }
 
@@ -110,15 +111,15 @@ final class Replica {
         return storage;
     }
 
-    CommitKeeper getKeeper() {
-        return keeper;
+    CommitManager getCommitManager() {
+        return commitManager;
     }
 
     boolean hasOnlyUnfinishedBackfill() {
         return feed.isRestoring()
                 && feed.getDocumentsDone() > 0
                 && uncommittedExactSeqNos.isEmpty()
-                && keeper.findExactCommit(Long.MAX_VALUE).isEmpty();
+                && commitManager.findExactCommit(Long.MAX_VALUE).isEmpty();
     }
 
     /** Returns whether it has reached the read point since it was opened. */
@@ -157,10 +158,11 @@ final class Replica {
         if (loaded) {
             long pointSeqNo = region.getPointSeqNo();
             heldTicks.pruneTicks(host.getPointHistory().getRecentSeqNo(), pointSeqNo);
-            keeper.pruneCommits(pointSeqNo, budget.getDiskPressure() != DiskPressure.CRITICAL);
+            commitManager.pruneCommits(pointSeqNo, budget.getDiskPressure() != DiskPressure.CRITICAL);
             // A replica that is being restored pins the old point at once: it must serve it even after a restart.
-            keeper.maybeCommitPoint(heldTicks, Math.min(pointSeqNo, getUnreportedSeqNo() - 1), feed.isRestoring());
-            keeper.maybeScrub(false);
+            commitManager.maybeCommitPoint(
+                    heldTicks, Math.min(pointSeqNo, getUnreportedSeqNo() - 1), feed.isRestoring());
+            commitManager.maybeScrub(false);
             feed.update(budget);
             maybeReplayPoint(region);
             if (!caughtUp
@@ -192,18 +194,19 @@ final class Replica {
     }
 
     private void openCommits(List<Commit> commits) {
-        commits.forEach(keeper::addCommit);
+        commits.forEach(commitManager::addCommit);
         RegionSnapshot region = host.getRegion();
         if (commits.stream()
                 .anyMatch(commit -> region.conflictsWith(shard, commit.state().history(), commit.getSeqNo()))) {
             LOG.error("Shard {} discards its commits: their history conflicts with the region's", shard);
-            keeper.retireCommits(_ -> true);
+            commitManager.retireCommits(_ -> true);
         }
         loaded = true;
         feed.start();
-        for (Commit commit : keeper.listCommits()) {
+        for (Commit commit : commitManager.listCommits()) {
             if (commit.state().isExact()) {
-                keeper.submitTask(() -> new HeldTick(commit.state(), storage.openSnapshot(commit)), this::addSnapshot);
+                commitManager.submitTask(
+                        () -> new HeldTick(commit.state(), storage.openSnapshot(commit)), this::addSnapshot);
             }
         }
     }
@@ -211,7 +214,7 @@ final class Replica {
     private void addBackfillResult(HeldTick held) {
         long seqNo = held.getSeqNo();
         uncommittedExactSeqNos.add(seqNo);
-        keeper.commitBackfillResult(held.acquireReference(), () -> {
+        commitManager.commitBackfillResult(held.acquireReference(), () -> {
             LOG.info("Shard {} has finished its backfill at seqNo {}", shard, seqNo);
             uncommittedExactSeqNos.remove(seqNo);
             publishStatus();
@@ -248,9 +251,9 @@ final class Replica {
                 && !host.getPointHistory().isUnchangedFor(REDUNDANT_POINT_REPLAY_DELAY)) {
             return;
         }
-        Commit base = keeper.findExactCommit(pointSeqNo).orElse(null);
+        Commit base = commitManager.findExactCommit(pointSeqNo).orElse(null);
         if (base != null ? base.getSeqNo() < pointSeqNo : shard.generation() == 1) {
-            pointReplay = new PointReplay(factory, keeper, storage, heldTicks, base, pointSeqNo);
+            pointReplay = new PointReplay(factory, commitManager, storage, heldTicks, base, pointSeqNo);
         }
     }
 
@@ -262,7 +265,8 @@ final class Replica {
         long floorSeqNo = feed.getReplayFloorSeqNo();
         long pointSeqNo = host.getRegion().getPointSeqNo();
         // Until the point is committed, a restart needs the log up to it, also if the feed has moved past a gap.
-        return keeper.findExactCommit(pointSeqNo)
+        return commitManager
+                .findExactCommit(pointSeqNo)
                 .map(Commit::getSeqNo)
                 .filter(seqNo -> seqNo < pointSeqNo && heldTicks.containsTick(pointSeqNo))
                 .map(seqNo -> Math.min(seqNo, floorSeqNo))

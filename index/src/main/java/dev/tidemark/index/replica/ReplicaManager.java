@@ -155,8 +155,8 @@ public final class ReplicaManager {
 
     /** Verifies the replica's newest commit, and fails the replica if that is corrupt. */
     public void scrubReplica(ShardId shard) {
-        loop.execute(() ->
-                findReplica(shard).ifPresent(replica -> replica.getKeeper().maybeScrub(true)));
+        loop.execute(() -> findReplica(shard)
+                .ifPresent(replica -> replica.getCommitManager().maybeScrub(true)));
     }
 
     /** Closes every replica, and keeps its files. */

@@ -54,7 +54,7 @@ final class ShardFeed implements ShardApplier.Owner {
     private final TaskScope scope;
     private final ShardId shard;
     private final ShardStorage storage;
-    private final CommitKeeper keeper;
+    private final CommitManager commitManager;
     private final Supplier<RegionSnapshot> regionSupplier;
     private final Consumer<HeldTick> onSnapshot;
 
@@ -78,7 +78,7 @@ final class ShardFeed implements ShardApplier.Owner {
     ShardFeed(
             ApplierFactory factory,
             ShardStorage storage,
-            CommitKeeper keeper,
+            CommitManager commitManager,
             Supplier<RegionSnapshot> regionSupplier,
             Consumer<HeldTick> onSnapshot,
             Consumer<HeldTick> onBackfillResult) {
@@ -87,7 +87,7 @@ final class ShardFeed implements ShardApplier.Owner {
         this.scope = factory.replicaScope();
         this.shard = factory.shard();
         this.storage = storage;
-        this.keeper = keeper;
+        this.commitManager = commitManager;
         this.regionSupplier = regionSupplier;
         this.onSnapshot = onSnapshot;
         this.onBackfillResult = onBackfillResult;
@@ -96,7 +96,7 @@ final class ShardFeed implements ShardApplier.Owner {
 
     /** Continues from the newest commit, if there is one. */
     void start() {
-        List<Commit> commits = keeper.listCommits();
+        List<Commit> commits = commitManager.listCommits();
         RegionSnapshot region = regionSupplier.get();
         long beginSeqNo = factory.generation().beginSeqNo();
         resumeSeqNo = region.getLatestSeqNo();
@@ -131,7 +131,7 @@ final class ShardFeed implements ShardApplier.Owner {
             }
             applier.getBackfill()
                     .setWindowSize(region.awaitsActiveGeneration(shard) ? 0 : budget.getBackfillWindowSize());
-            if (keeper.isProgressCommitDue()) {
+            if (commitManager.isProgressCommitDue()) {
                 applier.requestProgressSnapshot();
             }
         }
@@ -182,7 +182,7 @@ final class ShardFeed implements ShardApplier.Owner {
             case Copying(CommitCopy copy) -> copy.findReplaySeqNo().orElse(headSeqNo);
             case Opening _, Streaming _ ->
                 findPosition()
-                        .map(position -> keeper.findOldestSeqNo(Math.max(
+                        .map(position -> commitManager.findOldestSeqNo(Math.max(
                                 factory.generation().beginSeqNo(),
                                 position.backfill() == null
                                         ? position.exactFromSeqNo()
@@ -206,7 +206,7 @@ final class ShardFeed implements ShardApplier.Owner {
     @Override
     public void onSnapshot(HeldTick held) {
         if (!held.state().isExact()) {
-            keeper.commitProgress(held);
+            commitManager.commitProgress(held);
         } else if (restoring) {
             restoring = false;
             onBackfillResult.accept(held);
@@ -324,14 +324,14 @@ final class ShardFeed implements ShardApplier.Owner {
     }
 
     private void openCopiedCommit(Commit commit) {
-        keeper.addRestoredCommit(commit);
+        commitManager.addRestoredCommit(commit);
         if (writer != null) {
             scope.releaseResource(factory.getExecutors().disk(), writer);
             writer = null;
         }
         phase = new Opening();
         idlePosition = StreamPosition.ofState(commit.state());
-        keeper.submitTask(() -> new HeldTick(commit.state(), storage.openSnapshot(commit)), held -> {
+        commitManager.submitTask(() -> new HeldTick(commit.state(), storage.openSnapshot(commit)), held -> {
             openCommit(commit);
             onSnapshot.accept(held);
         });
@@ -345,7 +345,7 @@ final class ShardFeed implements ShardApplier.Owner {
     private void openWriter(@Nullable Commit base, StreamPosition start) {
         phase = new Opening();
         idlePosition = start;
-        keeper.submitTask(() -> storage.openWriter(base), opened -> {
+        commitManager.submitTask(() -> storage.openWriter(base), opened -> {
             writer = opened;
             phase = new Streaming(factory.startApplier(opened, start, base == null, this));
         });

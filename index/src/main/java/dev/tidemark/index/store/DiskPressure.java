@@ -13,18 +13,5 @@ public enum DiskPressure {
      * Less than half of the reserve is free. Obsolete commits are no longer kept for the copies of peers, and the
      * unfinished backfills of those generations are deleted.
      */
-    CRITICAL;
-
-    private static final long MAX_RESERVED_BYTES = 1L << 30;
-
-    /**
-     * Returns the next pressure. It ends only at 1.5 times the reserve, which is a tenth of the disk and at most 1 GB.
-     */
-    public DiskPressure update(long freeBytes, long totalBytes) {
-        long reservedBytes = Math.min(MAX_RESERVED_BYTES, totalBytes / 10);
-        if (freeBytes < reservedBytes / 2) {
-            return CRITICAL;
-        }
-        return freeBytes < (this == NONE ? reservedBytes : reservedBytes * 3 / 2) ? LOW_SPACE : NONE;
-    }
+    CRITICAL
 }

@@ -36,7 +36,7 @@ class MergeSchedulerTest implements MergeScheduler.MergeSource {
     private final IndexWriterConfig config = WriterConfigs.createConfig(
             Schema.of(RandomDocuments.LAYOUT),
             NoMergePolicy.INSTANCE,
-            new MergeSpace(64, () -> 1000L * MIB, () -> false),
+            new DiskBudget(64, () -> 1000L * MIB, () -> 1000L * MIB, () -> false),
             (_, merge) -> merge.run(),
             _ -> {},
             _ -> {});

@@ -18,8 +18,17 @@ import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.Version;
 import org.junit.jupiter.api.Test;
 
-/** The shard has one segment of 1,000 MB and 20 of 100 MB, each with 35% of its documents deleted. */
+/** The shard has one segment of 1,000 MB and 20 of 100 MB, each with {@code deletedPercent} of its documents deleted. */
 class ShardMergePolicyTest implements MergePolicy.MergeContext {
+    private int deletedPercent = 35;
+
+    @Test
+    void reclaimsDeletionsSoonerAsTheDiskFills() throws IOException {
+        deletedPercent = 14;
+        assertThat(listMergeMegabytes(4_500, true)).isEmpty();
+        assertThat(listMergeMegabytes(2_500, true)).isNotEmpty();
+    }
+
     @Test
     void backfillDefersMergesOnALargeDisk() throws IOException {
         assertThat(listMergeMegabytes(20_000, true)).isEmpty();
@@ -38,7 +47,8 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
         for (int index = 0; index <= 20; index++) {
             segments.add(createSegment("_" + index, index == 0 ? 1_000 : 100));
         }
-        ShardMergePolicy policy = new ShardMergePolicy(() -> freeMegabytes << 20, () -> false);
+        ShardMergePolicy policy = new ShardMergePolicy(
+                new DiskBudget(1, () -> freeMegabytes << 20, () -> 24L << 30, () -> backfilling), () -> false);
         policy.setBackfilling(backfilling);
         MergePolicy.MergeSpecification specification = policy.findMerges(MergeTrigger.EXPLICIT, segments, this);
         return specification == null
@@ -51,7 +61,7 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
     }
 
     /** Each document takes 1 MB. */
-    private static SegmentCommitInfo createSegment(String name, int docCount) {
+    private SegmentCommitInfo createSegment(String name, int docCount) {
         SegmentInfo info = new SegmentInfo(
                 new ByteBuffersDirectory(),
                 Version.LATEST,
@@ -65,7 +75,7 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
                 StringHelper.randomId(),
                 Map.of(),
                 null);
-        return new SegmentCommitInfo(info, docCount * 35 / 100, 0, -1, -1, -1, StringHelper.randomId()) {
+        return new SegmentCommitInfo(info, docCount * deletedPercent / 100, 0, -1, -1, -1, StringHelper.randomId()) {
             @Override
             public long sizeInBytes() {
                 return (long) docCount << 20;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * commit from which it can replay to the point (I5). Only a backfill or a peer copy adds a commit past the point, and
  * the commit at the point then stays until the point has passed the new one.
  */
-final class CommitKeeper {
+final class CommitManager {
     private static final Duration LEASE_DURATION = Duration.ofSeconds(30);
     private static final int MAX_PROGRESS_INTERVAL_COUNT = 12;
     private static final long SCRUB_BYTES_PER_SECOND = 8 << 20;
@@ -61,7 +61,7 @@ final class CommitKeeper {
     private long nextProgressCommitNanos;
     private long nextScrubNanos;
 
-    CommitKeeper(NodeServices services, TaskScope scope, ShardStorage storage, Executor executor) {
+    CommitManager(NodeServices services, TaskScope scope, ShardStorage storage, Executor executor) {
         this.scope = scope;
         this.storage = storage;
         loop = services.context().loop();

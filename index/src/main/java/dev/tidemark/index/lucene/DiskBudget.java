@@ -1,0 +1,117 @@
+package dev.tidemark.index.lucene;
+
+import dev.tidemark.index.store.DiskPressure;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Divides the free disk space of an index node. As it shrinks, work gives way in this order:
+ *
+ * <ol>
+ *   <li>Merges become smaller, and reclaim deleted documents sooner.
+ *   <li>Generations that do not serve stop growing, and then discard their unfinished backfills ({@link DiskPressure}).
+ *   <li>The largest shards stop flushing, which leaves the rest to smaller ones.
+ * </ol>
+ *
+ * <p>See journal/resource-budgets.md. Thread-safe.
+ */
+final class DiskBudget {
+    private static final long POLL_INTERVAL_MILLIS = 200;
+
+    /** The space for serving generations alone is a tenth of the disk, and at most this. */
+    private static final long MAX_RESERVE_BYTES = 1L << 30;
+
+    /** The share of the free space that merges may take. A backfill needs most of it for its own growth. */
+    private static final double MERGE_SHARE = 0.75;
+
+    private static final double MERGE_SHARE_BESIDE_BACKFILL = 0.4;
+
+    /** A merge of this size occupies a core and its size in page cache. No lack of space lowers the limit further. */
+    private static final long EXCLUSIVE_MERGE_BYTES = 256 << 20;
+
+    private static final double MIN_DELETED_PERCENT = 5;
+
+    private final int maxExclusiveCount;
+    private final LongSupplier freeBytes;
+    private final LongSupplier totalBytes;
+    private final BooleanSupplier backfilling;
+
+    /** Guarded by this. It includes what running merges have written already, which errs on the safe side. */
+    private long reservedBytes;
+
+    private int exclusiveCount;
+
+    /** One merge of 256 MB or more runs at a time for every four of {@code coreCount}. */
+    DiskBudget(int coreCount, LongSupplier freeBytes, LongSupplier totalBytes, BooleanSupplier backfilling) {
+        maxExclusiveCount = Math.max(1, coreCount / 4);
+        this.freeBytes = freeBytes;
+        this.totalBytes = totalBytes;
+        this.backfilling = backfilling;
+    }
+
+    /** Returns the size of a merge that can still start when half of the free space is gone. */
+    long getMaxMergeBytes() {
+        return Math.max(EXCLUSIVE_MERGE_BYTES, (long) (freeBytes.getAsLong() * MERGE_SHARE_BESIDE_BACKFILL / 2));
+    }
+
+    /** Deleted documents may take no larger a share of a shard than is free of the disk. */
+    double getMaxDeletedPercent() {
+        return Math.max(MIN_DELETED_PERCENT, 100.0 * freeBytes.getAsLong() / Math.max(1, totalBytes.getAsLong()));
+    }
+
+    /** Returns the pressure that follows {@code previous}. It ends only at 1.5 times the reserve. */
+    DiskPressure measurePressure(DiskPressure previous) {
+        long free = freeBytes.getAsLong();
+        long reserve = computeReserveBytes();
+        if (free < reserve / 2) {
+            return DiskPressure.CRITICAL;
+        }
+        return free < (previous == DiskPressure.NONE ? reserve : reserve * 3 / 2)
+                ? DiskPressure.LOW_SPACE
+                : DiskPressure.NONE;
+    }
+
+    /** Throws unless a tenth of {@code shardBytes}, or a quarter of the reserve, is free. */
+    void checkFlush(long shardBytes) throws IOException {
+        long requiredBytes = Math.min(shardBytes / 10, computeReserveBytes() / 4);
+        long free = freeBytes.getAsLong();
+        if (free < requiredBytes) {
+            throw new IOException("the disk is almost full: a shard of " + shardBytes + " bytes needs " + requiredBytes
+                    + " free bytes to flush, and the remaining " + free + " are left to smaller shards");
+        }
+    }
+
+    /**
+     * Waits until a merge of {@code byteCount} fits or is {@code aborted}. Either way {@link #releaseBytes} follows. A
+     * merge keeps its inputs until it ends, and shards of one size tend to merge at the same time.
+     */
+    synchronized void reserveBytes(long byteCount, BooleanSupplier aborted) throws IOException {
+        while (!aborted.getAsBoolean() && !canStartMerge(byteCount)) {
+            try {
+                wait(POLL_INTERVAL_MILLIS);
+            } catch (InterruptedException _) {
+                throw new InterruptedIOException(
+                        "interrupted while a merge of " + byteCount + " bytes waited for disk space");
+            }
+        }
+        reservedBytes += byteCount;
+        exclusiveCount += byteCount >= EXCLUSIVE_MERGE_BYTES ? 1 : 0;
+    }
+
+    synchronized void releaseBytes(long byteCount) {
+        reservedBytes -= byteCount;
+        exclusiveCount -= byteCount >= EXCLUSIVE_MERGE_BYTES ? 1 : 0;
+    }
+
+    private long computeReserveBytes() {
+        return Math.min(MAX_RESERVE_BYTES, totalBytes.getAsLong() / 10);
+    }
+
+    private boolean canStartMerge(long byteCount) {
+        double share = backfilling.getAsBoolean() ? MERGE_SHARE_BESIDE_BACKFILL : MERGE_SHARE;
+        return (byteCount < EXCLUSIVE_MERGE_BYTES || exclusiveCount < maxExclusiveCount)
+                && reservedBytes + byteCount <= freeBytes.getAsLong() * share;
+    }
+}
