@@ -11,6 +11,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
@@ -43,7 +44,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
 
     private final RoleContext context;
     private final Subscriber subscriber;
-    private final long totalWindowBytes = Runtime.getRuntime().maxMemory() / 8;
+    private final long totalWindowBytes;
     private final List<ShardSubscription> subscriptions = new ArrayList<>();
     private final ProgressTracker progress;
     private final List<EventLoop.Timer> timers;
@@ -52,6 +53,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
 
     private RelayChannelClient(RoleContext context) {
         this.context = context;
+        totalWindowBytes = context.getHeapBudget().getBytes(Pool.RECEIVED_BATCHES);
         this.progress = new ProgressTracker(context.loop());
         subscriber = new Subscriber(context);
         assignment = RelayAssignment.assignRelays(context.getTopology(), context.node());

@@ -68,7 +68,14 @@ public final class GatewayRole implements AutoCloseable {
         InetSocketAddress address = new InetSocketAddress(
                 context.node().resolveBindHost(context.settings()),
                 context.node().httpPort());
-        server = new HttpServer(context.node().name(), address, routes, context.settings(), workers, context.metrics());
+        server = new HttpServer(
+                context.node().name(),
+                address,
+                routes,
+                context.settings(),
+                context.getHeapBudget(),
+                workers,
+                context.metrics());
     }
 
     public static GatewayRole start(RoleContext context, Path directory) {

@@ -1,12 +1,13 @@
 package dev.tidemark.gateway;
 
 import dev.tidemark.core.config.Setting;
+import dev.tidemark.core.runtime.HeapBudget.Pool;
 import java.time.Duration;
 
 /** The settings of the gateway role. */
 public final class GatewaySettings {
     /** The share of the heap that the bodies of requests and responses in flight may occupy. */
-    public static final Setting<Double> MEMORY_RATIO = Setting.ofRatio("http.memory_ratio", 0.3);
+    public static final Setting<Double> MEMORY_RATIO = Pool.HTTP_BODIES.createSetting("http.memory_ratio");
 
     public static final Setting<Integer> MAX_REQUEST_COUNT = Setting.ofInt("http.max_concurrent_requests", 8_192, 1);
     public static final Setting<Integer> MAX_CONNECTION_COUNT = Setting.ofInt("http.max_connections", 16_384, 1);

@@ -3,7 +3,6 @@ package dev.tidemark.home;
 import dev.tidemark.channel.HomeChannel;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
 import dev.tidemark.core.config.CoreSettings;
-import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.consensus.RaftReplicatedLog;
 import dev.tidemark.home.consensus.ReplicatedLog;
@@ -70,7 +69,7 @@ public final class HomeRole implements AutoCloseable {
         store = new DocumentStore(
                 directory.resolve(STORE_DIRECTORY),
                 context.getTopology(),
-                computeStoreMemory(context.settings()),
+                computeStoreMemory(context),
                 this::syncChannel,
                 this::rejoinAfterCorruption);
         scrubber = new StoreScrubber(store, context.settings().get(HomeSettings.SCRUB_INTERVAL));
@@ -105,10 +104,11 @@ public final class HomeRole implements AutoCloseable {
         return role;
     }
 
-    private static long computeStoreMemory(Settings settings) {
-        long configuredBytes = settings.get(HomeSettings.STORE_MEMORY);
+    private static long computeStoreMemory(RoleContext context) {
+        long configuredBytes = context.settings().get(HomeSettings.STORE_MEMORY);
         return Math.max(
-                configuredBytes > 0 ? configuredBytes : Runtime.getRuntime().maxMemory() / 2, MIN_STORE_MEMORY_BYTES);
+                configuredBytes > 0 ? configuredBytes : context.getHeapBudget().heapBytes() / 2,
+                MIN_STORE_MEMORY_BYTES);
     }
 
     private Optional<ReplicatedLog> findLog() {

@@ -52,7 +52,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         scheduler = createScheduler(context);
         Executor diskExecutor = scheduler.getStorageExecutor();
         IndexMetrics metrics = IndexMetrics.registerMeters(context.metrics());
-        storage = new LuceneNodeStorage(directory, metrics);
+        storage = new LuceneNodeStorage(directory, metrics, context.getHeapBudget());
         storage.setTaskRunner(scheduler);
         context.loop().schedulePeriodically(WRITER_VERIFICATION_INTERVAL, storage::expireVerifiedBlocks);
         verificationIntervalNanos = context.settings()

@@ -5,6 +5,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.runtime.HeapBudget;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.random.RandomGenerator;
 
@@ -29,6 +30,10 @@ public record RoleContext(
                 .findNode(nodeName)
                 .filter(other -> other.region().equals(node.region()))
                 .isPresent();
+    }
+
+    public HeapBudget getHeapBudget() {
+        return HeapBudget.computeBudget(node.roles());
     }
 
     public Topology getTopology() {

@@ -5,6 +5,7 @@ import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DecodedLog {
     private static final long HEAD_CACHE_BYTES = 16 << 20;
-    private static final long REPLAY_CACHE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 32, 128 << 20);
+    private static final long REPLAY_CACHE_BYTES = FixedPool.REPLAY_CACHE.getBytes();
 
     /** A log holds one history, so these determine the records of a frame. */
     private record FrameKey(ShardFilter filter, long firstSeqNo, long lastSeqNo) {}

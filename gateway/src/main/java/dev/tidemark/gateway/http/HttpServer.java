@@ -2,6 +2,8 @@ package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.HeapBudget;
+import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.gateway.GatewaySettings;
 import dev.tidemark.transport.netty.Sockets;
 import dev.tidemark.transport.tls.NodeCertificate;
@@ -65,10 +67,11 @@ public final class HttpServer implements AutoCloseable {
             InetSocketAddress address,
             List<Route> routes,
             Settings settings,
+            HeapBudget heap,
             Executor workers,
             MeterRegistry registry) {
         RequestBudget budget = new RequestBudget(
-                (long) (Runtime.getRuntime().maxMemory() * settings.get(GatewaySettings.MEMORY_RATIO)),
+                heap.getBytes(Pool.HTTP_BODIES, settings, GatewaySettings.MEMORY_RATIO),
                 settings.get(GatewaySettings.MAX_REQUEST_COUNT));
         long maxRequestBytes = Math.min(settings.get(CoreSettings.MAX_REQUEST_BYTES), Integer.MAX_VALUE - 8);
         sslContext = NodeCertificate.loadCertificate(settings, nodeName)

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.gateway.RawConnection.Response;
 import dev.tidemark.transport.tls.CertificateAuthority;
@@ -214,7 +216,14 @@ class HttpSecurityTest {
                         .withBody())
                 .toList();
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        server = new HttpServer("gateway", address, routes, new Settings(settings), ForkJoinPool.commonPool(), metrics);
+        server = new HttpServer(
+                "gateway",
+                address,
+                routes,
+                new Settings(settings),
+                HeapBudget.computeBudget(List.of(Role.GATEWAY)),
+                ForkJoinPool.commonPool(),
+                metrics);
     }
 
     private RawConnection openConnection() throws IOException {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.gateway.RawConnection.Response;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -67,7 +69,14 @@ class HttpServerTest {
                 Route.of("POST /_read", Access.READ, Set.of(), hold).withBody(),
                 Route.of("POST /_write", Access.WRITE, Set.of(), hold));
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        server = new HttpServer("gateway", address, routes, new Settings(settings), ForkJoinPool.commonPool(), metrics);
+        server = new HttpServer(
+                "gateway",
+                address,
+                routes,
+                new Settings(settings),
+                HeapBudget.computeBudget(List.of(Role.GATEWAY)),
+                ForkJoinPool.commonPool(),
+                metrics);
         connection = new RawConnection(server.getPort());
     }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import java.time.Duration;
 import java.util.List;
 
@@ -18,7 +19,7 @@ record LogRetention(long byteCount, long maxByteCount, long maxEntryCount) {
         return new LogRetention(
                 byteCount,
                 Math.max(byteCount, settings.get(ConsensusSettings.MAX_RETENTION_BYTES)),
-                Runtime.getRuntime().maxMemory() / 2048);
+                FixedPool.RAFT_INDEX.getBytes() / 200);
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.transport.tls.NodeCertificate;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,13 +88,13 @@ final class RatisConfiguration {
         RaftServerConfigKeys.Write.setByteLimit(
                 properties, SizeInBytes.valueOf(MAX_PENDING_BYTES + MAX_PENDING_ENTRIES * MEBIBYTE));
         // Whole segments are cached, and a cached barrier takes about ten times its size on disk.
-        long heapBytes = Runtime.getRuntime().maxMemory();
-        long segmentBytes = Math.clamp(Math.min(heapBytes / 512, retentionBytes / 4), 4096, 16 * MEBIBYTE);
+        long cacheBytes = FixedPool.RAFT_CACHE.getBytes();
+        long segmentBytes = Math.clamp(Math.min(cacheBytes / 32, retentionBytes / 4), 4096, 16 * MEBIBYTE);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
         // The entry that needs the next piece waits until all of it has been written and synced.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(segmentBytes, MEBIBYTE / 4)));
         Log.setSegmentCacheNumMax(properties, 4);
-        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(heapBytes / 16));
+        Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(cacheBytes));
         Log.setPurgeGap(properties, 1);
         // Metadata entries would double the number of syncs.
         Log.setLogMetadataEnabled(properties, false);

@@ -1,5 +1,6 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.home.api.WriteResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,7 +14,7 @@ import java.util.UUID;
  * those that it replays, and {@link #findResults} reports what it cannot know. Thread-safe.
  */
 public final class CommittedReceipts {
-    private static final long DEFAULT_MAX_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 32, 32 << 20);
+    private static final long DEFAULT_MAX_BYTES = FixedPool.WRITE_RECEIPTS.getBytes();
 
     /** The heap that a receipt and its map entry take, apart from the encoded results. */
     private static final int RECEIPT_OVERHEAD_BYTES = 200;

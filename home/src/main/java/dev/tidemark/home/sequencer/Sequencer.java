@@ -2,6 +2,7 @@ package dev.tidemark.home.sequencer;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.home.HomeSettings;
 import dev.tidemark.home.api.WriteDelivery;
 import dev.tidemark.home.api.WriteRequest;
@@ -32,14 +33,14 @@ import org.jspecify.annotations.Nullable;
  * operations is committed, whether or not it emitted a record. Confined to the term's event loop.
  */
 public final class Sequencer {
-    private static final long MAX_PENDING_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 6, 128 << 20);
-    private static final long MAX_RECENT_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 48 << 20);
+    private static final long MAX_PENDING_BYTES = FixedPool.PENDING_WRITES.getBytes();
+    private static final long MAX_RECENT_BYTES = FixedPool.RECENT_WRITES.getBytes();
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
 
     private static final double MAX_SLICED_SECONDS = 0.05;
 
     /** A prepared slice of updates to large documents holds about 2 MB. */
-    private static final long HEAP_SLICE_COUNT = Runtime.getRuntime().maxMemory() / (32 << 20);
+    private static final long HEAP_SLICE_COUNT = FixedPool.PREPARED_WRITES.getBytes() / (2 << 20);
 
     /** A request is refused on arrival if it would wait for this part of the queue timeout before its first turn. */
     private static final double MAX_FIRST_TURN_WAIT_RATIO = 0.25;

@@ -3,6 +3,7 @@ package dev.tidemark.home.store;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.record.RecordCodec;
+import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * in order. Thread-safe for one submitting thread at a time.
  */
 public final class StoreWriter implements AutoCloseable {
-    private static final int MAX_QUEUED_BYTES =
-            (int) Math.min(Runtime.getRuntime().maxMemory() / 16, 128 << 20);
+    private static final int MAX_QUEUED_BYTES = (int) FixedPool.STORE_QUEUE.getBytes();
     private static final int FULL_GROUP_BYTES = MAX_QUEUED_BYTES / 8;
     private static final int UPDATE_OVERHEAD_BYTES = 256;
 

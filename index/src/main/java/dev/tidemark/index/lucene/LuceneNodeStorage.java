@@ -2,6 +2,9 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.runtime.HeapBudget;
+import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.TaskRunner;
 import dev.tidemark.index.store.DiskPressure;
@@ -36,9 +39,9 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final DiskBudget diskBudget;
     private final MappingBudget mappingBudget;
     private final IOFunction<Path, Directory> directoryFactory;
-    private final long bufferBudgetBytes = Runtime.getRuntime().maxMemory() / 8;
+    private final long bufferBudgetBytes;
 
-    private final long backfillBudgetBytes = Runtime.getRuntime().maxMemory() / 5;
+    private final long backfillBudgetBytes;
     private final AtomicInteger backfillCount = new AtomicInteger();
     private final AtomicInteger verificationEpoch = new AtomicInteger();
 
@@ -48,21 +51,34 @@ public final class LuceneNodeStorage implements NodeStorage {
     /** Guarded by this. */
     private final List<LuceneWriter> writers = new ArrayList<>();
 
+    public LuceneNodeStorage(Path path, IndexMetrics metrics, HeapBudget heap) {
+        this(path, metrics, heap, FileNamingDirectory::new, MappingBudget.readProcessLimit());
+    }
+
+    /** Creates a storage with the heap budget of a node that has no other role. */
     public LuceneNodeStorage(Path path, IndexMetrics metrics) {
         this(path, metrics, FileNamingDirectory::new);
     }
 
     /** Creates a storage that opens each of its Lucene directories with {@code directoryFactory}. */
     public LuceneNodeStorage(Path path, IndexMetrics metrics, IOFunction<Path, Directory> directoryFactory) {
-        this(path, metrics, directoryFactory, new MappingBudget(MappingBudget.readProcessLimit()));
+        this(
+                path,
+                metrics,
+                HeapBudget.computeBudget(List.of(Role.INDEX)),
+                directoryFactory,
+                MappingBudget.readProcessLimit());
     }
 
     LuceneNodeStorage(
             Path path,
             IndexMetrics metrics,
+            HeapBudget heap,
             IOFunction<Path, Directory> directoryFactory,
-            MappingBudget mappingBudget) {
-        this.mappingBudget = mappingBudget;
+            long maxMappingCount) {
+        mappingBudget = new MappingBudget(maxMappingCount);
+        bufferBudgetBytes = heap.getBytes(Pool.LIVE_BUFFERS);
+        backfillBudgetBytes = heap.getBytes(Pool.BACKFILL_BUFFERS);
         this.path = path;
         this.metrics = metrics;
         this.directoryFactory = directoryFactory;

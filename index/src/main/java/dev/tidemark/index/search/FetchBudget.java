@@ -28,11 +28,11 @@ final class FetchBudget implements AutoCloseable {
     }
 
     /** Large reads may take a quarter of the heap. One that reaches both limits takes up to twice its share. */
-    static Semaphore createPermits(SearchLimits limits) {
+    static Semaphore createPermits(SearchLimits limits, long budgetBytes) {
         double heapBytesPerRead = Math.max(
                 (double) limits.maxFetchBytes() * HEAP_BYTES_PER_FETCHED_BYTE,
                 (double) limits.maxCollectedBuckets() * HEAP_BYTES_PER_BUCKET);
-        long permitCount = (long) (Runtime.getRuntime().maxMemory() / 4.0 / heapBytesPerRead);
+        long permitCount = (long) (budgetBytes / heapBytesPerRead);
         return new Semaphore(Math.clamp(permitCount, 1, Integer.MAX_VALUE), true);
     }
 

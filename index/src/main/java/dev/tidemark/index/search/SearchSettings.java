@@ -1,6 +1,7 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.config.Setting;
+import dev.tidemark.core.runtime.HeapBudget.Pool;
 import java.time.Duration;
 
 /** The settings of search execution. */
@@ -24,7 +25,7 @@ public final class SearchSettings {
     public static final Setting<Long> MAX_FETCH_BYTES = Setting.ofBytes("search.max_fetch_bytes", "50mb");
 
     /** The share of the heap for copies of the postings and doc values that searches use often. */
-    public static final Setting<Double> CACHE_RATIO = Setting.ofRatio("search.cache_ratio", 0.35);
+    public static final Setting<Double> CACHE_RATIO = Pool.SEARCH_CACHE.createSetting("search.cache_ratio");
 
     private SearchSettings() {}
 }

@@ -6,6 +6,8 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.runtime.HeapBudget;
+import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.ShardViews;
 import dev.tidemark.index.runtime.ReadQueue;
@@ -57,10 +59,11 @@ public final class ShardSearchService implements AutoCloseable {
         this.context = context;
         this.shardViews = shardViews;
         limits = SearchLimits.readLimits(context.settings());
-        largeFetchPermits = FetchBudget.createPermits(limits);
+        HeapBudget heap = context.getHeapBudget();
+        largeFetchPermits = FetchBudget.createPermits(limits, heap.getBytes(Pool.LARGE_READS));
         this.readQueue = readQueue;
         cache = new SegmentCache(
-                (long) (Runtime.getRuntime().maxMemory() * context.settings().get(SearchSettings.CACHE_RATIO)),
+                heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO),
                 cacheBuilder,
                 context.loop()::getNanoTime);
         Gauge.builder("tidemark.search.cache.bytes", cache, SegmentCache::getUsedBytes)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.index.memory.RandomDocuments;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.store.ShardStorage;
@@ -66,7 +67,8 @@ class MappingBudgetTest {
 
     private LuceneNodeStorage createNode(long processLimit) {
         IndexMetrics metrics = IndexMetrics.registerMeters(new SimpleMeterRegistry());
-        return new LuceneNodeStorage(path, metrics, FileNamingDirectory::new, new MappingBudget(processLimit));
+        return new LuceneNodeStorage(
+                path, metrics, new HeapBudget(1L << 30, 1), FileNamingDirectory::new, processLimit);
     }
 
     /** Each snapshot of a backfill flushes one segment. */

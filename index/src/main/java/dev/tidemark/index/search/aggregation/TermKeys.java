@@ -2,6 +2,7 @@ package dev.tidemark.index.search.aggregation;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,7 +26,7 @@ final class TermKeys {
     /** A lookup decompresses a block of 64 terms, which costs about as much as decoding this many in order. */
     private static final int TERMS_PER_LOOKUP = 16;
 
-    private static final long MAX_CACHED_BYTES = Runtime.getRuntime().maxMemory() / 64;
+    private static final long MAX_CACHED_BYTES = FixedPool.TERM_KEYS.getBytes();
     private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final long MISSING_ORDINAL = -1;
 

@@ -2,6 +2,7 @@ package dev.tidemark.index.search.aggregation;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.util.BytesRef;
@@ -12,7 +13,7 @@ import org.apache.lucene.util.BytesRef;
  */
 final class TermNumbering {
     /** For all fields together. One field takes at most half. */
-    private static final long MAX_TOTAL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 1L << 31);
+    private static final long MAX_TOTAL_BYTES = FixedPool.TERM_NUMBERINGS.getBytes();
 
     private static final int MAX_FIELD_COUNT = 1024;
 

@@ -1,0 +1,37 @@
+# Budgets for the heap, the disk and file mappings
+
+2027-01-08. **Decision:** one class owns each: `HeapBudget`, `DiskBudget` and `MappingBudget`.
+
+## The heap
+Thirteen classes each took a share of `maxMemory()`, without knowing the node's other roles. The shares of a node with all four
+added up to about 175% of 4 GB. They are now one table, scaled to 90%.
+
+| option | verdict |
+| --- | --- |
+| Scale every pool alike | A gateway beside other roles in 1 GB would have no room for the largest request. |
+| Scale only the index node's pools | The gateway's 30%, which is rarely in use, would leave them almost nothing. |
+| **Scale the part of each large pool above 256 MB** (chosen) | The sum fits from about 3 GB of heap with all roles. Smaller heaps stay overcommitted. |
+
+The small queues and process-wide caches keep their sizes, and only count toward the sum. Received batches had an eighth, but a shard
+never takes over 16 MB, so they now have 3%. No pool lends to another. This is arithmetic: no run filled every pool at once.
+
+## The disk
+A node of the regional layout holds 6.7 million listings on 24 GB. At 1.4 kB each, two generations take 18.7 GB, and 23.4 GB with the
+20% of deleted documents that merges allowed. That is inside the reserve, so the rebuild paused, and no merge was due that would end the pause.
+The allowed share of deleted documents now follows the free share of the disk, so those sizes settle near 11%. It costs about
+twice the merging for as long as the disk is that full. `ShardMergePolicyTest` covers the selection.
+
+A disk that really filled failed every replica on it. A shard now stops at its next flush once under a tenth of its size is free, and
+under a quarter of the reserve, so a small index outlasts the large one that filled the disk.
+
+A rebuild whose live documents do not fit still pauses until space is added or it is aborted. Failing it instead would discard the
+work of every other region.
+
+## File mappings
+900 replicas on a node, at 300 writes/s, crashed the JVM at `vm.max_map_count` after 100 s: each tiny segment mapped about 12 files.
+
+| option | verdict |
+| --- | --- |
+| Compound files for small segments | Bounds nothing: 1,000 shards of 1 GB have 15,000 large segments. |
+| Compound files always | Every flush and merge writes its bytes twice. |
+| **Compound files once segments use an eighth of the limit** (chosen) | A node with few shards pays nothing. Segments that were copied from a less crowded peer can still add up, so at three quarters a replica fails, and the process lives. |
