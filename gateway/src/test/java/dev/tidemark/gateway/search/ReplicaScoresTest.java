@@ -55,7 +55,7 @@ class ReplicaScoresTest {
                 .toList();
         REPLICAS.add(new SearchFixture(DEFINITION, sortedLivePuts, 1, Map.of()));
         REPLICAS.add(new SearchFixture(DEFINITION, puts, 2, Map.of()));
-        REPLICAS.add(new SearchFixture(DEFINITION, puts, 3, Map.of("search.cache_ratio", "0")));
+        REPLICAS.add(new SearchFixture(DEFINITION, puts, 3, Map.of("search.postings_cache_ratio", "0")));
     }
 
     @AfterAll

@@ -1,36 +1,30 @@
 package dev.tidemark.index.search;
 
-import static dev.tidemark.index.search.ShardReadException.readShard;
-
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.aggregation.AggregationCollector;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.LiveSearcher;
-import dev.tidemark.index.search.query.Conjunction;
+import dev.tidemark.index.search.execution.QueryPlanner;
+import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.search.query.QueryParser;
 import dev.tidemark.index.search.sort.HitOrder;
-import dev.tidemark.index.search.sort.HitSelector;
 import dev.tidemark.index.search.sort.SortParser;
 import dev.tidemark.index.search.sort.TopHitsCollector;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Weight;
-import org.jspecify.annotations.Nullable;
 
 /** One execution of a search, on one thread, over all the shards of it that this node answers for. */
 final class NodeSearch {
@@ -42,9 +36,6 @@ final class NodeSearch {
      * instead.
      */
     private static final double FETCH_MARGIN = 2.25;
-
-    /** A competitive filter costs a new weight and a points traversal, so it is built only after this many hits. */
-    private static final int HITS_PER_NARROWING = 4096;
 
     private static final byte[] OMITTED_HIT = new byte[0];
 
@@ -59,9 +50,7 @@ final class NodeSearch {
     /** The ratio of the index's documents that are in these shards. */
     private final double share;
 
-    private long lastNarrowingHitCount;
-
-    private record RankedSegment(int index, @Nullable Object bestValue) {}
+    private final IdentityHashMap<CachedShard, QueryPlanner> planners = new IdentityHashMap<>(4);
 
     NodeSearch(
             ShardSearchRequest request,
@@ -84,6 +73,7 @@ final class NodeSearch {
     ShardSearchResponse executeSearch() {
         deadline.lowerTimeout(search.timeout());
         deadline.throwIfExpired();
+        Workspace.getCurrent().startSearch(deadline::throwIfExpired);
         try {
             QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis());
             Query query = parser.parseQuery(search.query());
@@ -104,7 +94,8 @@ final class NodeSearch {
 
     private ShardSearchResponse executeQueries(QueryParser parser, Query query, Query hitQuery, HitOrder order) {
         AggregationCollector aggregations = new AggregationCollector(
-                search.aggregations(), new NodeAggregationContext(parser, segments, limits, fetchBudget, deadline));
+                search.aggregations(),
+                new NodeAggregationContext(parser, this::getPlanner, limits, fetchBudget, deadline));
         boolean counted = !search.aggregations().isEmpty() && search.postFilter() == null;
         int capacity = search.size() == 0 ? 0 : search.from() + search.size();
         TopHitsCollector hits = new TopHitsCollector(
@@ -112,15 +103,12 @@ final class NodeSearch {
                 capacity,
                 counted ? SearchDefinition.NO_HIT_COUNT : computeHitCountLimit(),
                 search.trackScores());
-        boolean collected = tryCollectConjunction(hitQuery, hits, counted ? aggregations : null);
-        if (!search.aggregations().isEmpty() && !(collected && counted)) {
+        new HitSearch(segments, this::getPlanner, hitQuery, hits).collectHits(counted ? aggregations : null);
+        if (!search.aggregations().isEmpty() && !counted) {
             collectAggregations(query, aggregations::createLeafCollector);
         }
         if (aggregations.hasGlobalAggregations()) {
             collectAggregations(MatchAllDocsQuery.INSTANCE, aggregations::createGlobalCollector);
-        }
-        if (!collected) {
-            collectHits(hitQuery, hits);
         }
         List<Candidate> candidates = hits.listCandidates();
         List<byte[]> keys = new ArrayList<>(candidates.size());
@@ -134,38 +122,24 @@ final class NodeSearch {
                 aggregations.exportPartials(share == 1, request.exhaustive()));
     }
 
-    private boolean tryCollectConjunction(
-            Query query, TopHitsCollector hits, @Nullable AggregationCollector aggregations) {
-        Conjunction conjunction = Conjunction.fromQuery(query);
-        HitSelector selector = conjunction == null
-                ? null
-                : hits.createSelector(
-                        conjunction.getScoredTerms().isEmpty() ? Float.valueOf(conjunction.getConstantScore()) : null);
-        if (conjunction == null || selector == null) {
-            return false;
+    private QueryPlanner getPlanner(CachedShard shard) {
+        for (int i = 0;
+                !planners.containsKey(shard);
+                i += segments.get(i).data().getShard().getSegments().size()) {
+            if (segments.get(i).data().getShard().equals(shard)) {
+                LiveSearcher searcher =
+                        new LiveSearcher(segments.get(i).view().getSearcher(), shard, deadline::throwIfExpired);
+                planners.put(shard, new QueryPlanner(searcher));
+            }
         }
-
-        String sortField = schema.getSortKeys().isEmpty()
-                ? ""
-                : schema.getSortKeys().getFirst().field().getName();
-        if (conjunction.matchesAll()) {
-            return aggregations == null
-                    && new MatchAllSearch(segments, selector, conjunction.getConstantScore())
-                            .tryCollectMatches(hits, sortField);
-        }
-        return new ConjunctionSearch(segments, conjunction, hits, selector, aggregations, deadline)
-                .tryCollectMatches(sortField);
+        return Objects.requireNonNull(planners.get(shard));
     }
 
-    /** A pass of its own needs no scores, and leaves the pass for the hits free to prune. */
-    private void collectAggregations(Query query, Function<CachedSegment, LeafCollector> collectorFactory) {
-        Weights weights = new Weights(query, ScoreMode.COMPLETE_NO_SCORES);
+    private void collectAggregations(
+            Query query, Function<CachedSegment, AggregationCollector.SegmentCollector> collectors) {
+        QueryPlans plans = new QueryPlans(this::getPlanner, query, false);
         for (Segment segment : segments) {
-            segment.runRead(() -> {
-                LeafCollector collector = collectorFactory.apply(segment.data());
-                segment.collectMatches(weights.getWeight(segment), collector, deadline);
-                collector.finish();
-            });
+            segment.runRead(() -> plans.collectMatches(segment.data(), collectors.apply(segment.data())));
         }
     }
 
@@ -187,48 +161,6 @@ final class NodeSearch {
         }
         double deviation = Math.sqrt(hitCount * share * (1 - share));
         return Math.clamp(Math.round(hitCount * share + margin * deviation + Math.signum(margin)), 0, hitCount);
-    }
-
-    private void collectHits(Query query, TopHitsCollector hits) {
-        List<RankedSegment> ranking = new ArrayList<>(segments.size());
-        for (int i = 0; i < segments.size(); i++) {
-            Segment segment = segments.get(i);
-            if (segment.data().getReader().numDocs() > 0) {
-                ranking.add(new RankedSegment(
-                        i, readShard(segment.view().getShard(), () -> hits.readBestValue(segment.data()))));
-            }
-        }
-        ranking.sort((left, right) -> hits.compareBestValues(left.bestValue(), right.bestValue()));
-        Weights weights = new Weights(query, hits.getScoreMode());
-        for (RankedSegment ranked : ranking) {
-            boolean competitive = hits.isCompetitive(ranked.bestValue());
-            if (competitive || !hits.isCountComplete()) {
-                segments.get(ranked.index()).runRead(() -> collectSegment(ranked.index(), competitive, weights, hits));
-            }
-        }
-    }
-
-    private void collectSegment(int segmentIndex, boolean competitive, Weights weights, TopHitsCollector hits)
-            throws IOException {
-        Segment segment = segments.get(segmentIndex);
-        Weight weight = weights.getWeight(segment);
-        int knownCount = competitive ? -1 : weight.count(segment.getLeaf());
-        if (knownCount >= 0) {
-            hits.addHitCount(knownCount);
-            return;
-        }
-        LeafCollector collector = hits.createLeafCollector(segment.data(), segmentIndex, competitive);
-        segment.collectMatches(weight, collector, deadline, () -> {
-            Query filter = hits.getHitCount() - lastNarrowingHitCount < HITS_PER_NARROWING
-                    ? null
-                    : hits.createCompetitiveFilter();
-            if (filter == null) {
-                return null;
-            }
-            lastNarrowingHitCount = hits.getHitCount();
-            weights.setFilter(filter);
-            return weights.getWeight(segment);
-        });
     }
 
     private List<byte[]> renderHits(List<Candidate> candidates, HitOrder order) {
@@ -254,37 +186,5 @@ final class NodeSearch {
                 .add(query, Occur.MUST)
                 .add(filter, Occur.FILTER)
                 .build();
-    }
-
-    /** The weights of one query, created per shard on first use. Scores depend only on the shard's own statistics. */
-    private final class Weights {
-        private final Query query;
-        private final ScoreMode scoreMode;
-        private final IdentityHashMap<ShardView, Weight> weights = new IdentityHashMap<>(8);
-        private @Nullable Query filter;
-
-        Weights(Query query, ScoreMode scoreMode) {
-            this.query = query;
-            this.scoreMode = scoreMode;
-        }
-
-        void setFilter(Query competitiveFilter) {
-            filter = competitiveFilter;
-            weights.clear();
-        }
-
-        Weight getWeight(Segment segment) throws IOException {
-            Weight weight = weights.get(segment.view());
-            if (weight == null) {
-                IndexSearcher searcher = new LiveSearcher(
-                        segment.view().getSearcher(), segment.data().getShard(), deadline::throwIfExpired);
-                Query rewritten = searcher.rewrite(scoreMode.needsScores() ? query : new ConstantScoreQuery(query));
-                // The filter is rewritten apart, so that it does not count toward the clause limit.
-                weight = searcher.createWeight(
-                        filter == null ? rewritten : addFilter(rewritten, searcher.rewrite(filter)), scoreMode, 1);
-                weights.put(segment.view(), weight);
-            }
-            return weight;
-        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.ShardId;
@@ -12,6 +13,7 @@ import dev.tidemark.index.ShardView;
 import dev.tidemark.index.ShardViews;
 import dev.tidemark.index.runtime.ReadQueue;
 import dev.tidemark.index.search.ShardGetRequest.FoundDocuments;
+import dev.tidemark.index.search.cache.CopyLeases;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
@@ -19,6 +21,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,12 +67,22 @@ public final class ShardSearchService implements AutoCloseable {
         this.readQueue = readQueue;
         cache = new SegmentCache(
                 heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO),
+                (long) (computeNativeMemoryBytes() * context.settings().get(SearchSettings.POSTINGS_CACHE_RATIO)),
                 cacheBuilder,
                 context.loop()::getNanoTime);
-        Gauge.builder("tidemark.search.cache.bytes", cache, SegmentCache::getUsedBytes)
+        Gauge.builder("tidemark.search.cache.bytes", cache, SegmentCache::getUsedHeapBytes)
+                .register(context.metrics());
+        Gauge.builder("tidemark.search.postings.cache.bytes", cache, SegmentCache::getUsedNativeBytes)
                 .register(context.metrics());
         executionTimer = context.metrics().timer("tidemark.search.execution");
         rejectionCounter = context.metrics().counter("tidemark.search.rejected");
+    }
+
+    /** Returns the memory of the machine, or of the container, less the heap. */
+    private static long computeNativeMemoryBytes() {
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.max(0, totalBytes - Runtime.getRuntime().maxMemory());
     }
 
     public static ShardSearchService start(RoleContext context, ShardViews shardViews, ReadQueue readQueue) {
@@ -118,8 +131,10 @@ public final class ShardSearchService implements AutoCloseable {
             SearchLimits searchLimits,
             SearchDeadline deadline,
             FetchBudget budget) {
-        List<Segment> segments = Segment.listSegments(views, cache, this::handleBuildFailure);
-        return new NodeSearch(request, views, segments, searchLimits, deadline, budget).executeSearch();
+        try (CopyLeases.Lease _ = cache.openLease()) {
+            List<Segment> segments = Segment.listSegments(views, cache, this::handleBuildFailure);
+            return new NodeSearch(request, views, segments, searchLimits, deadline, budget).executeSearch();
+        }
     }
 
     /** Searches go on reading that field from the files. If those are corrupt, the verification fails the replica. */

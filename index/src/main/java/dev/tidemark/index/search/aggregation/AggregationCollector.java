@@ -4,8 +4,6 @@ import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.search.LeafCollector;
-import org.apache.lucene.search.Scorable;
 
 /** Collects a search's aggregations over any number of segments, of any shards. Not thread-safe. */
 public final class AggregationCollector {
@@ -41,7 +39,7 @@ public final class AggregationCollector {
     }
 
     /** Takes live documents of one segment, in ascending order. */
-    public final class SegmentCollector implements LeafCollector {
+    public final class SegmentCollector {
         private final CachedSegment segment;
         private final boolean global;
         private final List<Aggregator> targets;
@@ -51,17 +49,6 @@ public final class AggregationCollector {
             this.segment = segment;
             this.global = global;
             targets = global ? globalAggregators : matchAggregators;
-        }
-
-        @Override
-        public void setScorer(Scorable scorer) {}
-
-        @Override
-        public void collect(int docId) throws IOException {
-            block[blockLength++] = docId;
-            if (blockLength == block.length) {
-                flushBlock();
-            }
         }
 
         public void collectDocuments(int[] docIds, int count) throws IOException {
@@ -77,7 +64,6 @@ public final class AggregationCollector {
         }
 
         /** Must follow the last document. */
-        @Override
         public void finish() throws IOException {
             if (blockLength > 0) {
                 flushBlock();

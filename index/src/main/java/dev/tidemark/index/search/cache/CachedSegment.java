@@ -3,18 +3,16 @@ package dev.tidemark.index.search.cache;
 import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
 import java.util.Objects;
-import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.SortedNumericDocValues;
-import org.apache.lucene.index.Term;
+import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One segment at one tick. It reads a field from its heap copy if there is one, and else from the reader. Thread-safe.
+ * One segment at one tick. It reads a field from its cached copy if there is one, and else from the reader. Thread-safe.
  */
 public final class CachedSegment {
     private final CachedShard shard;
@@ -24,6 +22,7 @@ public final class CachedSegment {
     /** Null if no document is deleted. */
     private final long @Nullable [] liveWords;
 
+    private final int maxDoc;
     private final boolean sorted;
     private final SegmentCache.@Nullable SegmentEntries entries;
 
@@ -39,6 +38,7 @@ public final class CachedSegment {
         this.leaf = leaf;
         this.entries = entries;
         reader = leaf.reader();
+        maxDoc = reader.maxDoc();
         liveWords = copyLiveWords(reader);
         sorted = reader.getMetaData().sort() != null;
     }
@@ -58,6 +58,15 @@ public final class CachedSegment {
         return shard;
     }
 
+    /** Returns the position among the shard's segments. */
+    public int getIndex() {
+        return index;
+    }
+
+    public int getMaxDoc() {
+        return maxDoc;
+    }
+
     public LeafReaderContext getLeaf() {
         return leaf;
     }
@@ -73,25 +82,20 @@ public final class CachedSegment {
 
     /** Returns the copy of a numeric field's values, or of a keyword field's ordinals. */
     public @Nullable HeapColumn findColumn(String fieldName) throws IOException {
-        return (HeapColumn) shard.findCopy(index, fieldName, true);
+        return (HeapColumn) shard.findCopy(this, fieldName, CopyKind.COLUMN);
     }
 
-    /** See {@link MemoryReader#listBlockExtremes}; another segment has them only in the heap copy of a dense column. */
-    public long[] listBlockExtremes(String fieldName, boolean maxima) throws IOException {
-        if (FilterLeafReader.unwrap(reader) instanceof MemoryReader memory) {
-            return memory.listBlockExtremes(fieldName, maxima);
-        }
-        HeapColumn column = findColumn(fieldName);
-        return column == null ? new long[0] : column.getBlockExtremes(maxima);
+    public @Nullable CachedPostings findPostings(String fieldName) throws IOException {
+        return (CachedPostings) shard.findCopy(this, fieldName, CopyKind.POSTINGS);
     }
 
-    public @Nullable HeapPostings findPostings(String fieldName) throws IOException {
-        return (HeapPostings) shard.findCopy(index, fieldName, false);
+    public @Nullable ValueIndex findValueIndex(String fieldName, boolean geoPoints) throws IOException {
+        return (ValueIndex) shard.findCopy(this, fieldName, geoPoints ? CopyKind.GEO_INDEX : CopyKind.NUMBER_INDEX);
     }
 
-    /** Looks {@code term} up without a heap copy. Returns null if the segment lacks it. */
-    public @Nullable TermCursor findUncachedTerm(Term term) throws IOException {
-        return LuceneTermCursor.findTerm(reader, term);
+    /** Returns the norm byte that BM25 scores {@code docId} with; {@code norms} is null if the field has none. */
+    public static int readNorm(@Nullable NumericDocValues norms, int docId) throws IOException {
+        return norms != null && norms.advanceExact(docId) ? (int) norms.longValue() & 0xFF : 1;
     }
 
     /** Keeps those of the first {@code count} {@code docIds} that are not deleted, and returns how many. */
@@ -110,8 +114,8 @@ public final class CachedSegment {
         return retainedCount;
     }
 
-    public int countLiveDocuments(TermCursor term) throws IOException {
-        return liveWords == null ? term.getDocFreq() : term.countLiveDocuments(liveWords);
+    long @Nullable [] getLiveWords() {
+        return liveWords;
     }
 
     /** Returns null if no document is deleted. */
@@ -129,31 +133,7 @@ public final class CachedSegment {
                 .sumDeletedDocuments(reader, liveWords, deadlineCheck);
     }
 
-    /** Returns the filter for documents with a value from {@code lowest} to {@code highest}, inclusive. */
-    public BatchFilter openRangeFilter(String fieldName, long lowest, long highest) throws IOException {
-        HeapColumn column = findColumn(fieldName);
-        if (column != null) {
-            return (docIds, count) -> column.retainRange(docIds, count, lowest, highest);
-        }
-        SortedNumericDocValues values = DocValues.getSortedNumeric(reader, fieldName);
-        return (docIds, count) -> {
-            int retainedCount = 0;
-            for (int i = 0; i < count; i++) {
-                boolean matches = false;
-                for (int remaining = values.advanceExact(docIds[i]) ? values.docValueCount() : 0;
-                        remaining > 0;
-                        remaining--) {
-                    long value = values.nextValue();
-                    matches |= value >= lowest && value <= highest;
-                }
-                docIds[retainedCount] = docIds[i];
-                retainedCount += matches ? 1 : 0;
-            }
-            return retainedCount;
-        };
-    }
-
-    SegmentCache.@Nullable Entry findEntry(String fieldName, boolean column) throws IOException {
-        return entries == null ? null : entries.findEntry(reader, fieldName, column);
+    SegmentCache.@Nullable Entry findEntry(String fieldName, CopyKind kind) throws IOException {
+        return entries == null ? null : entries.findEntry(reader, fieldName, kind);
     }
 }

@@ -22,14 +22,15 @@ public final class CachedShard {
 
     private final Consumer<Throwable> onFailure;
     private final List<CachedSegment> segments = new ArrayList<>();
-    private final Map<String, CollectionStatistics> statistics = new ConcurrentHashMap<>();
+    private final Map<String, FieldStatistics> statistics = new ConcurrentHashMap<>();
 
     /** Only of frequent terms, which are few, and expensive to count. */
     private final Map<Term, Integer> liveCounts = new ConcurrentHashMap<>();
 
-    // By field and segment. Racing threads fill the arrays on demand, with the same entries.
-    private final Map<String, SegmentCache.@Nullable Entry[]> postings = new ConcurrentHashMap<>();
-    private final Map<String, SegmentCache.@Nullable Entry[]> columns = new ConcurrentHashMap<>();
+    /** By field, and then by kind and segment. Racing threads fill the arrays on demand, with the same entries. */
+    private final Map<String, SegmentCache.@Nullable Entry[]> entriesByField = new ConcurrentHashMap<>();
+
+    record FieldStatistics(CollectionStatistics collection, LengthNormalization normalization) {}
 
     /** {@code searcher} must stay open. A failure to build a heap copy is reported to {@code onFailure}. */
     public CachedShard(SegmentCache cache, long indexId, IndexSearcher searcher, Consumer<Throwable> onFailure) {
@@ -47,8 +48,8 @@ public final class CachedShard {
      * Returns the statistics of the live documents. BM25 reads only their number and their total length. If no live
      * document has the field, no hit is scored with the result.
      */
-    CollectionStatistics getStatistics(String fieldName, Runnable deadlineCheck) throws IOException {
-        CollectionStatistics result = statistics.get(fieldName);
+    FieldStatistics getStatistics(String fieldName, Runnable deadlineCheck) throws IOException {
+        FieldStatistics result = statistics.get(fieldName);
         if (result != null) {
             return result;
         }
@@ -63,46 +64,37 @@ public final class CachedShard {
             }
         }
         docCount = Math.max(1, docCount);
-        result = new CollectionStatistics(fieldName, docCount, docCount, Math.max(1, tokenCount), docCount);
+        tokenCount = Math.max(1, tokenCount);
+        result = new FieldStatistics(
+                new CollectionStatistics(fieldName, docCount, docCount, tokenCount, docCount),
+                new LengthNormalization(tokenCount, docCount));
         statistics.put(fieldName, result);
         return result;
     }
 
-    int countLiveDocuments(Term term) throws IOException {
-        Integer knownCount = liveCounts.get(term);
-        if (knownCount != null) {
-            return knownCount;
-        }
-        @Nullable HeapPostings[] fields = new HeapPostings[segments.size()];
-        @Nullable TermCursor[] cursors = new TermCursor[segments.size()];
-        for (int i = 0; i < fields.length; i++) {
-            fields[i] = segments.get(i).findPostings(term.field());
-            cursors[i] = fields[i] == null ? segments.get(i).findUncachedTerm(term) : null;
-        }
-        HeapPostings.findTerm(fields, new TermKey(term), cursors);
-        int liveCount = 0;
-        for (int i = 0; i < cursors.length; i++) {
-            TermCursor cursor = cursors[i];
-            liveCount += cursor == null ? 0 : segments.get(i).countLiveDocuments(cursor);
-        }
+    /** Returns -1 unless an earlier search has recorded the count. */
+    int findLiveCount(Term term) {
+        return liveCounts.getOrDefault(term, -1);
+    }
+
+    void recordLiveCount(Term term, int liveCount) {
         if (liveCount >= MIN_CACHED_LIVE_COUNT) {
             liveCounts.put(term, liveCount);
         }
-        return liveCount;
     }
 
     @Nullable
-    HeapCopy findCopy(int segmentIndex, String fieldName, boolean column) throws IOException {
-        Map<String, SegmentCache.@Nullable Entry[]> fields = column ? columns : postings;
-        SegmentCache.@Nullable Entry[] entries = fields.get(fieldName);
+    FieldCopy findCopy(CachedSegment segment, String fieldName, CopyKind kind) throws IOException {
+        SegmentCache.@Nullable Entry[] entries = entriesByField.get(fieldName);
         if (entries == null) {
-            entries = fields.computeIfAbsent(fieldName, _ -> new SegmentCache.Entry[segments.size()]);
+            entries = entriesByField.computeIfAbsent(
+                    fieldName, _ -> new SegmentCache.Entry[CopyKind.values().length * segments.size()]);
         }
-        CachedSegment segment = segments.get(segmentIndex);
-        SegmentCache.Entry entry = entries[segmentIndex];
+        int index = kind.getIndex() * segments.size() + segment.getIndex();
+        SegmentCache.Entry entry = entries[index];
         if (entry == null) {
-            entry = segment.findEntry(fieldName, column);
-            entries[segmentIndex] = entry;
+            entry = segment.findEntry(fieldName, kind);
+            entries[index] = entry;
         }
         return entry == null ? null : entry.findCopy(segment);
     }

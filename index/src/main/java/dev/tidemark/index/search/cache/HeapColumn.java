@@ -1,12 +1,10 @@
 package dev.tidemark.index.search.cache;
 
-import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.function.LongBinaryOperator;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.packed.PackedInts;
@@ -16,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The doc values of a single-valued field of one segment, as fixed-width codes: 0 for no value, else the value's
  * distance from the minimum plus 1. Immutable.
  */
-public final class HeapColumn implements HeapCopy {
+public final class HeapColumn implements FieldCopy {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** The widest code that one unaligned read of 8 bytes covers at any bit offset. */
@@ -29,6 +27,7 @@ public final class HeapColumn implements HeapCopy {
     private final long codeMask;
     private final long minimum;
     private final long maximum;
+    private final int maxDoc;
     private final boolean dense;
 
     /**
@@ -39,12 +38,9 @@ public final class HeapColumn implements HeapCopy {
 
     private final int sampleShift;
 
-    // The extremes of each block of MemoryReader.BLOCK_SIZE documents; empty unless the column is dense.
-    private final long[] blockMinima;
-    private final long[] blockMaxima;
-
     private HeapColumn(SingleValues values, int maxDoc, long minimum, long maximum, int bitsPerCode)
             throws IOException {
+        this.maxDoc = maxDoc;
         this.minimum = minimum;
         this.maximum = maximum;
         this.bitsPerCode = bitsPerCode;
@@ -64,20 +60,8 @@ public final class HeapColumn implements HeapCopy {
         }
         dense = valueCount == maxDoc;
         sampleShift = Math.max(0, PackedInts.bitsRequired(maxDoc) - SAMPLE_COUNT_BITS);
-        samples = new long[dense && !(rises && falls) ? (maxDoc >> sampleShift) + 2 : 0];
+        samples = new long[dense && bitsPerCode < Long.SIZE && !(rises && falls) ? (maxDoc >> sampleShift) + 2 : 0];
         Arrays.setAll(samples, i -> readCode((int) Math.min((long) i << sampleShift, maxDoc - 1)));
-        blockMinima = summarizeBlocks(dense ? maxDoc : 0, Long.MAX_VALUE, Math::min);
-        blockMaxima = summarizeBlocks(dense ? maxDoc : 0, Long.MIN_VALUE, Math::max);
-    }
-
-    private long[] summarizeBlocks(int docCount, long identity, LongBinaryOperator selector) {
-        long[] extremes = new long[Math.ceilDiv(docCount, MemoryReader.BLOCK_SIZE)];
-        Arrays.fill(extremes, identity);
-        for (int docId = 0; docId < docCount; docId++) {
-            int block = docId / MemoryReader.BLOCK_SIZE;
-            extremes[block] = selector.applyAsLong(extremes[block], readValue(docId, 0));
-        }
-        return extremes;
     }
 
     /** Returns null if there are no values, or if the codes would not fit in a long or in an array. */
@@ -91,10 +75,10 @@ public final class HeapColumn implements HeapCopy {
             maximum = Math.max(maximum, value);
         }
         long maxCode = maximum - minimum + 1;
-        if (minimum > maximum || maxCode <= 0 || (maxDoc + 2L) * Long.BYTES > ArrayUtil.MAX_ARRAY_LENGTH) {
+        if (minimum > maximum || maxCode == 0 || (maxDoc + 2L) * Long.BYTES > ArrayUtil.MAX_ARRAY_LENGTH) {
             return null;
         }
-        int bitCount = PackedInts.bitsRequired(maxCode);
+        int bitCount = PackedInts.unsignedBitsRequired(maxCode);
         return new HeapColumn(
                 SingleValues.openField(segment, fieldName),
                 maxDoc,
@@ -104,22 +88,83 @@ public final class HeapColumn implements HeapCopy {
     }
 
     @Override
-    public long getHeapBytes() {
-        return codes.length + (2L * blockMinima.length + samples.length) * Long.BYTES;
+    public long getByteCount() {
+        return codes.length + (long) samples.length * Long.BYTES;
     }
 
-    /** The caller must not modify the result. */
-    long[] getBlockExtremes(boolean maxima) {
-        return maxima ? blockMaxima : blockMinima;
+    /** Returns whether every document has a value. */
+    public boolean isDense() {
+        return dense;
+    }
+
+    /** Returns a lower and an upper bound of the values of the documents from {@code start} to before {@code end}. */
+    public long[] getBounds(int start, int end) {
+        if (samples.length == 0) {
+            return new long[] {minimum, maximum};
+        }
+        long first = samples[start >> sampleShift] - 1 + minimum;
+        long last = samples[((end - 1) >> sampleShift) + 1] - 1 + minimum;
+        return new long[] {Math.min(first, last), Math.max(first, last)};
+    }
+
+    /**
+     * Returns the start and the end of the doc ids whose values are in the inclusive range, or null unless they are known to be
+     * consecutive. Only with {@code search} does it read any values.
+     */
+    public int @Nullable [] findInterval(long lowest, long highest, boolean search) {
+        if (lowest > maximum || highest < minimum) {
+            return new int[2];
+        }
+        if (dense && lowest <= minimum && highest >= maximum) {
+            return new int[] {0, maxDoc};
+        }
+        if (samples.length == 0 || !search) {
+            return null;
+        }
+        int lowerEdge = findEdge(Math.max(lowest, minimum) - minimum + 1);
+        int upperEdge = findEdge(Math.min(highest, maximum) - minimum + 2);
+        return new int[] {Math.min(lowerEdge, upperEdge), Math.max(lowerEdge, upperEdge)};
+    }
+
+    /** Returns the doc id that separates the codes below {@code code} from the others, in a monotonic column. */
+    private int findEdge(long code) {
+        boolean rising = samples[0] < samples[samples.length - 1];
+        int sample = 0;
+        while (sample < samples.length && (samples[sample] < code) == rising) {
+            sample++;
+        }
+        if (sample == 0 || sample == samples.length) {
+            return sample == 0 ? 0 : maxDoc;
+        }
+        int low = (sample - 1) << sampleShift;
+        for (int high = Math.min(sample << sampleShift, maxDoc - 1); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if ((readCode(middle) < code) == rising) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Reads the values of the first {@code count} {@code docIds} in one loop, in which their cache misses overlap. */
+    public void readValues(int[] docIds, int count, long missingValue, long[] values) {
+        for (int i = 0; i < count; i++) {
+            values[i] = readCode(docIds[i]) - 1 + minimum;
+        }
+        for (int i = 0; i < count && !dense; i++) {
+            values[i] = values[i] == minimum - 1 ? missingValue : values[i];
+        }
+    }
+
+    public boolean hasValue(int docId) {
+        return dense || readCode(docId) != 0;
     }
 
     public long readValue(int docId, long missingValue) {
         long code = readCode(docId);
         return code == 0 ? missingValue : code - 1 + minimum;
-    }
-
-    public boolean hasValue(int docId) {
-        return readCode(docId) != 0;
     }
 
     /**
@@ -143,7 +188,7 @@ public final class HeapColumn implements HeapCopy {
             long code = values[i];
             rows[valueCount] = i;
             values[valueCount] = code - 1 + minimum;
-            valueCount += (int) (-code >>> 63);
+            valueCount += (int) ((code | -code) >>> 63);
         }
         return valueCount;
     }
@@ -151,7 +196,7 @@ public final class HeapColumn implements HeapCopy {
     /**
      * Keeps those of the first {@code count} ascending {@code docIds} whose value is in the range; returns how many.
      */
-    int retainRange(int[] docIds, int count, long lowest, long highest) {
+    public int retainRange(int[] docIds, int count, long lowest, long highest) {
         if (count == 0 || lowest > maximum || highest < minimum) {
             return 0;
         }
@@ -163,13 +208,15 @@ public final class HeapColumn implements HeapCopy {
         if (samples.length > 0) {
             return retainMonotonicRange(docIds, count, lowestCode, highestCode);
         }
+        long width = highestCode - lowestCode;
         int retainedCount = 0;
         // Without a branch on the value, the processor overlaps the cache misses of many documents.
         for (int i = 0; i < count; i++) {
             int docId = docIds[i];
-            long code = readCode(docId);
+            long offset = readCode(docId) - lowestCode;
             docIds[retainedCount] = docId;
-            retainedCount += (int) (~((code - lowestCode) | (highestCode - code)) >>> 63);
+            // The highest bit is the borrow of the unsigned subtraction.
+            retainedCount += (int) (~((~width & offset) | ((~width | offset) & (width - offset))) >>> 63);
         }
         return retainedCount;
     }

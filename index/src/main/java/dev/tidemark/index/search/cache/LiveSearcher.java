@@ -1,16 +1,29 @@
 package dev.tidemark.index.search.cache;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.search.Weight;
 import org.apache.lucene.search.similarities.BM25Similarity;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The searcher of one search in one shard. Its statistics count live documents only, so a score depends on the watermark
@@ -33,6 +46,7 @@ public final class LiveSearcher extends IndexSearcher {
     };
 
     private final CachedShard shard;
+    private final Map<Term, ShardTerm> terms = new HashMap<>();
     private final Runnable deadlineCheck;
 
     /** {@code deadlineCheck} runs before each count, and may throw. */
@@ -42,6 +56,55 @@ public final class LiveSearcher extends IndexSearcher {
         this.deadlineCheck = deadlineCheck;
         setQueryCache(null);
         setSimilarity(SIMILARITY);
+    }
+
+    public ShardTerm findTerm(Term term) throws IOException {
+        ShardTerm result = terms.get(term);
+        if (result == null) {
+            deadlineCheck.run();
+            result = new ShardTerm(shard, term);
+            terms.put(term, result);
+        }
+        return result;
+    }
+
+    /** Returns BM25's inverse document frequency. */
+    public float computeIdf(Term term) throws IOException {
+        int docFreq = countDocuments(term);
+        return (float) Math.log(1 + (collectionStatistics(term.field()).docCount() - docFreq + 0.5) / (docFreq + 0.5));
+    }
+
+    public LengthNormalization getNormalization(String fieldName) throws IOException {
+        return shard.getStatistics(fieldName, deadlineCheck).normalization();
+    }
+
+    /**
+     * A phrase reads a document's positions again for each repetition of a term, which can take seconds. So the weight of
+     * a query with a repeated term checks the deadline among them.
+     */
+    public LeafWeight createInterruptibleWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
+        List<Term> queryTerms = new ArrayList<>();
+        query.visit(new QueryVisitor() {
+            @Override
+            public void consumeTerms(Query leaf, Term... leafTerms) {
+                queryTerms.addAll(Arrays.asList(leafTerms));
+            }
+        });
+        IndexSearcher searcher = this;
+        if (Set.copyOf(queryTerms).size() < queryTerms.size()) {
+            MultiReader reader = new MultiReader(shard.getSegments().stream()
+                    .map(segment -> new DeadlineReader(segment.getReader(), deadlineCheck))
+                    .toArray(LeafReader[]::new));
+            searcher = new LiveSearcher(new IndexSearcher(reader), shard, deadlineCheck);
+        }
+        return new LeafWeight(searcher.createWeight(query, scoreMode, boost), searcher.getLeafContexts());
+    }
+
+    /** A weight, and the leaves that it was created for, in the order of the shard's segments. */
+    public record LeafWeight(Weight weight, List<LeafReaderContext> leaves) {
+        public @Nullable ScorerSupplier openSupplier(CachedSegment segment) throws IOException {
+            return weight.scorerSupplier(leaves.get(segment.getIndex()));
+        }
     }
 
     @Override
@@ -58,11 +121,10 @@ public final class LiveSearcher extends IndexSearcher {
 
     @Override
     public CollectionStatistics collectionStatistics(String fieldName) throws IOException {
-        return shard.getStatistics(fieldName, deadlineCheck);
+        return shard.getStatistics(fieldName, deadlineCheck).collection();
     }
 
     private int countDocuments(Term term) throws IOException {
-        deadlineCheck.run();
-        return shard.countLiveDocuments(term);
+        return findTerm(term).countLiveDocuments();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.index.runtime.CpuScheduler;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -9,24 +10,19 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.apache.lucene.index.DocValuesType;
-import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FilterLeafReader;
-import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentReader;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Heap copies of the postings and doc values that searches use often, within a byte limit. A copy is derived from an
+ * Copies of the fields that searches use often: doc values on the heap and postings outside it, each within a byte limit. A copy is derived from an
  * immutable segment and ignores deletions, so it is exact at every tick, and it is dropped when the segment closes. It
  * is read through the block checksums once, and is not exposed to the disk afterwards. See journal/search-speed.md.
  * Thread-safe.
@@ -40,12 +36,11 @@ public final class SegmentCache {
     /** {@link #warmSegments} starts no build after this time, so it delays a cutover or a merge only that long. */
     private static final long MAX_WARMING_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private static final Set<DocValuesType> COLUMN_TYPES =
-            Set.of(DocValuesType.NUMERIC, DocValuesType.SORTED_NUMERIC, DocValuesType.SORTED_SET);
+    private record FieldKey(long indexId, String fieldName, CopyKind kind) {}
 
-    private record FieldKey(long indexId, String fieldName, boolean column) {}
-
-    private final long maxBytes;
+    private final Budget heapBudget;
+    private final Budget nativeBudget;
+    private final CopyLeases leases = new CopyLeases();
     private final Executor builder;
     private final LongSupplier nanoClock;
     private final Map<IndexReader.CacheKey, SegmentEntries> segments = new ConcurrentHashMap<>();
@@ -55,21 +50,17 @@ public final class SegmentCache {
     /** The readers of a commit and of a writer that starts from it share their entries. Guarded by this. */
     private final Map<Object, SegmentEntries> entriesBySegmentId = new HashMap<>();
 
-    /** The entries whose copy {@link #warmSegments} has built. A search may have read it since. Guarded by this. */
-    private final SequencedSet<Entry> warmedEntries = new LinkedHashSet<>();
-
-    /** Guarded by this. */
-    private long usedBytes;
-
-    /** Guarded by this. */
-    private long lastSweepNanos;
-
     /** {@code builder} runs the builds, at most one per field of each open segment. */
-    public SegmentCache(long maxBytes, Executor builder, LongSupplier nanoClock) {
-        this.maxBytes = maxBytes;
+    public SegmentCache(long maxHeapBytes, long maxNativeBytes, Executor builder, LongSupplier nanoClock) {
         this.builder = builder;
         this.nanoClock = nanoClock;
-        lastSweepNanos = nanoClock.getAsLong();
+        heapBudget = new Budget(maxHeapBytes);
+        nativeBudget = new Budget(maxNativeBytes);
+    }
+
+    /** A search must hold a lease while it reads copies. */
+    public CopyLeases.Lease openLease() {
+        return leases.openLease();
     }
 
     /**
@@ -90,7 +81,7 @@ public final class SegmentCache {
             SegmentEntries entries = findEntries(indexId, reader);
             for (FieldKey field : fields) {
                 if (entries != null
-                        && hasField(reader, field)
+                        && field.kind().canCopyField(reader, field.fieldName())
                         && nanoClock.getAsLong() - startNanos < MAX_WARMING_NANOS) {
                     entries.warmField(reader, field);
                 }
@@ -98,17 +89,12 @@ public final class SegmentCache {
         }
     }
 
-    public synchronized long getUsedBytes() {
-        return usedBytes;
+    public synchronized long getUsedHeapBytes() {
+        return heapBudget.usedBytes;
     }
 
-    /** Another generation may map the field differently. */
-    private static boolean hasField(LeafReader reader, FieldKey field) {
-        FieldInfo info = reader.getFieldInfos().fieldInfo(field.fieldName());
-        return info != null
-                && (field.column()
-                        ? COLUMN_TYPES.contains(info.getDocValuesType())
-                        : info.getIndexOptions() != IndexOptions.NONE);
+    public synchronized long getUsedNativeBytes() {
+        return nativeBudget.usedBytes;
     }
 
     @Nullable
@@ -148,39 +134,57 @@ public final class SegmentCache {
         }
     }
 
-    /**
-     * A copy must leave as many bytes free as it takes. So when not everything fits, the small segments are cached,
-     * which save the most time per byte. The caller holds the lock.
-     */
-    private boolean tryReserveBytes(long byteCount, boolean forSearch) {
-        long maxUsedBytes = maxBytes - 2 * byteCount;
-        long nowNanos = nanoClock.getAsLong();
-        if (usedBytes > maxUsedBytes && nowNanos - lastSweepNanos >= IDLE_NANOS) {
-            lastSweepNanos = nowNanos;
-            entriesBySegmentId.values().forEach(entries -> entries.forEachEntry(Entry::dropIfIdle));
-        }
-        if (usedBytes > maxUsedBytes && forSearch) {
-            dropUnreadCopies(maxUsedBytes);
-        }
-        boolean fits = usedBytes <= maxUsedBytes;
-        usedBytes += fits ? byteCount : 0;
-        return fits;
-    }
+    /** The use of one kind of memory. Guarded by the cache's lock. */
+    private final class Budget {
+        private final long maxBytes;
 
-    /** Drops warmed copies that no search has read, if that gets down to {@code maxUsedBytes}. Oldest first. */
-    private void dropUnreadCopies(long maxUsedBytes) {
-        warmedEntries.removeIf(entry -> entry.searched);
-        if (usedBytes - warmedEntries.stream().mapToLong(Entry::getHeapBytes).sum() <= maxUsedBytes) {
-            while (usedBytes > maxUsedBytes) {
-                warmedEntries.removeFirst().dropCopy();
+        /** The entries whose copy {@link #warmSegments} has built. A search may have read it since. */
+        private final SequencedSet<Entry> warmedEntries = new LinkedHashSet<>();
+
+        private long usedBytes;
+        private long lastSweepNanos = nanoClock.getAsLong();
+
+        Budget(long maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+
+        /**
+         * A copy must leave as many bytes free as it takes. So when not everything fits, the small segments are cached,
+         * which save the most time per byte.
+         */
+        private boolean tryReserveBytes(long byteCount, boolean forSearch) {
+            long maxUsedBytes = maxBytes - 2 * byteCount;
+            long nowNanos = nanoClock.getAsLong();
+            if (usedBytes > maxUsedBytes && nowNanos - lastSweepNanos >= IDLE_NANOS) {
+                lastSweepNanos = nowNanos;
+                entriesBySegmentId.values().forEach(entries -> entries.forEachEntry(entry -> entry.dropIfIdle(this)));
+            }
+            if (usedBytes > maxUsedBytes && forSearch) {
+                dropUnreadCopies(maxUsedBytes);
+            }
+            boolean fits = usedBytes <= maxUsedBytes;
+            usedBytes += fits ? byteCount : 0;
+            return fits;
+        }
+
+        /** Drops warmed copies that no search has read, if that gets down to {@code maxUsedBytes}. Oldest first. */
+        private void dropUnreadCopies(long maxUsedBytes) {
+            warmedEntries.removeIf(entry -> entry.searched);
+            if (usedBytes
+                            - warmedEntries.stream()
+                                    .mapToLong(Entry::getByteCount)
+                                    .sum()
+                    <= maxUsedBytes) {
+                while (usedBytes > maxUsedBytes) {
+                    warmedEntries.removeFirst().dropCopy();
+                }
             }
         }
     }
 
-    /** The entries of one segment, by field name. */
+    /** The entries of one segment. */
     final class SegmentEntries {
-        private final Map<String, Entry> postings = new ConcurrentHashMap<>();
-        private final Map<String, Entry> columns = new ConcurrentHashMap<>();
+        private final Map<FieldKey, Entry> entries = new ConcurrentHashMap<>();
         private final Map<String, FieldLengths> lengths = new ConcurrentHashMap<>();
         private final long indexId;
 
@@ -197,11 +201,11 @@ public final class SegmentCache {
         }
 
         private void warmField(LeafReader reader, FieldKey field) throws IOException {
-            if (!field.column()
+            if (field.kind() == CopyKind.POSTINGS
                     && reader.getFieldInfos().fieldInfo(field.fieldName()).hasNorms()) {
-                getLengths(field.fieldName()).getLengths(reader, () -> {});
+                getLengths(field.fieldName()).getLengths(reader, CpuScheduler::yieldCpu);
             }
-            Entry entry = findEntry(reader, field.fieldName(), field.column());
+            Entry entry = findEntry(reader, field.fieldName(), field.kind());
             if (entry != null) {
                 entry.warmCopy(reader);
             }
@@ -209,36 +213,30 @@ public final class SegmentCache {
 
         /** Returns null if the cache is disabled. */
         @Nullable
-        Entry findEntry(LeafReader reader, String fieldName, boolean column) throws IOException {
-            if (maxBytes == 0) {
-                return null;
-            }
-            Map<String, Entry> entries = column ? columns : postings;
-            Entry entry = entries.get(fieldName);
-            if (entry == null) {
-                long estimatedBytes = column
-                        ? (long) reader.maxDoc() * Long.BYTES
-                        : HeapPostings.estimateHeapBytes(Terms.getTerms(reader, fieldName));
-                FieldUsage usage = usages.computeIfAbsent(
-                        new FieldKey(indexId, fieldName, column), _ -> new FieldUsage(nanoClock.getAsLong()));
-                entry = entries.computeIfAbsent(fieldName, _ -> new Entry(fieldName, column, estimatedBytes, usage));
+        Entry findEntry(LeafReader reader, String fieldName, CopyKind kind) throws IOException {
+            Budget budget = kind == CopyKind.POSTINGS ? nativeBudget : heapBudget;
+            FieldKey field = new FieldKey(indexId, fieldName, kind);
+            Entry entry = entries.get(field);
+            if (entry == null && budget.maxBytes > 0) {
+                long estimatedBytes = kind.estimateBytes(reader, fieldName);
+                FieldUsage usage = usages.computeIfAbsent(field, _ -> new FieldUsage(nanoClock.getAsLong()));
+                entry = entries.computeIfAbsent(field, _ -> new Entry(field, budget, estimatedBytes, usage));
             }
             return entry;
         }
 
         private void forEachEntry(Consumer<Entry> action) {
-            postings.values().forEach(action);
-            columns.values().forEach(action);
+            entries.values().forEach(action);
         }
     }
 
-    /** The heap copy of one field of one segment, if it is built. */
+    /** The copy of one field of one segment, if it is built. */
     final class Entry {
-        private final String fieldName;
-        private final boolean column;
+        private final FieldKey field;
+        private final Budget budget;
         private final long estimatedBytes;
         private final FieldUsage usage;
-        private volatile @Nullable HeapCopy copy;
+        private volatile @Nullable FieldCopy copy;
 
         /** Set from the start of a build until its copy is dropped; for ever if the field cannot be copied. */
         private volatile boolean claimed;
@@ -248,15 +246,15 @@ public final class SegmentCache {
         private boolean readSinceSweep;
         private boolean searched;
 
-        Entry(String fieldName, boolean column, long estimatedBytes, FieldUsage usage) {
+        private Entry(FieldKey field, Budget budget, long estimatedBytes, FieldUsage usage) {
             this.usage = usage;
-            this.fieldName = fieldName;
-            this.column = column;
+            this.field = field;
+            this.budget = budget;
             this.estimatedBytes = estimatedBytes;
         }
 
         @Nullable
-        HeapCopy findCopy(CachedSegment segment) {
+        FieldCopy findCopy(CachedSegment segment) {
             usage.recordRead();
             if (!readSinceSweep) {
                 readSinceSweep = true;
@@ -276,19 +274,19 @@ public final class SegmentCache {
             buildCopy(FilterLeafReader.unwrap(reader));
             synchronized (SegmentCache.this) {
                 if (copy != null && !searched) {
-                    warmedEntries.add(this);
+                    budget.warmedEntries.add(this);
                 }
             }
         }
 
-        long getHeapBytes() {
-            HeapCopy current = copy;
-            return current == null ? 0 : current.getHeapBytes();
+        long getByteCount() {
+            FieldCopy current = copy;
+            return current == null ? 0 : current.getByteCount();
         }
 
         private boolean tryClaimBuild(boolean forSearch) {
             synchronized (SegmentCache.this) {
-                if (claimed || !tryReserveBytes(estimatedBytes, forSearch)) {
+                if (claimed || !budget.tryReserveBytes(estimatedBytes, forSearch)) {
                     return false;
                 }
                 claimed = true;
@@ -312,24 +310,25 @@ public final class SegmentCache {
         }
 
         private void buildCopy(LeafReader reader) throws IOException {
-            HeapCopy built = null;
+            FieldCopy built = null;
             try {
-                built = column
-                        ? HeapColumn.copyField(reader, fieldName)
-                        : HeapPostings.copyField(reader, fieldName, 2 * estimatedBytes);
+                built = field.kind().copyField(reader, field.fieldName(), estimatedBytes);
             } finally {
                 synchronized (SegmentCache.this) {
-                    usedBytes += (built == null ? 0 : built.getHeapBytes()) - estimatedBytes;
+                    budget.usedBytes += (built == null ? 0 : built.getByteCount()) - estimatedBytes;
                     copy = built;
                 }
             }
         }
 
         /**
-         * A warmed copy stays until it is read or {@link #dropUnreadCopies} drops it. The caller holds the cache's
+         * A warmed copy stays until it is read or {@link Budget#dropUnreadCopies} drops it. The caller holds the cache's
          * lock.
          */
-        void dropIfIdle() {
+        private void dropIfIdle(Budget exhaustedBudget) {
+            if (!budget.equals(exhaustedBudget)) {
+                return;
+            }
             if (searched && !readSinceSweep) {
                 dropCopy();
             }
@@ -338,12 +337,13 @@ public final class SegmentCache {
 
         /** The caller holds the cache's lock. Searches that already have the copy go on using it. */
         void dropCopy() {
-            HeapCopy dropped = copy;
+            FieldCopy dropped = copy;
             if (dropped != null) {
-                usedBytes -= dropped.getHeapBytes();
+                budget.usedBytes -= dropped.getByteCount();
                 copy = null;
                 claimed = false;
-                warmedEntries.remove(this);
+                budget.warmedEntries.remove(this);
+                leases.retireCopy(dropped);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.index.runtime.CpuScheduler;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.DocValuesType;
@@ -11,6 +12,8 @@ import org.apache.lucene.search.DocIdSetIterator;
 
 /** An iterator over the numbers, or the term ordinals, of a field. It is empty if a document has several values. */
 record SingleValues(DocIdSetIterator documents, ValueReader reader) {
+    private static final int DOCUMENTS_PER_YIELD = 4096;
+
     /** Reads the current document's value. */
     interface ValueReader {
         long readValue() throws IOException;
@@ -33,6 +36,9 @@ record SingleValues(DocIdSetIterator documents, ValueReader reader) {
     }
 
     boolean advanceDocument() throws IOException {
+        if (documents.docID() % DOCUMENTS_PER_YIELD == 0) {
+            CpuScheduler.yieldCpu();
+        }
         return documents.nextDoc() != DocIdSetIterator.NO_MORE_DOCS;
     }
 }

@@ -1,26 +1,19 @@
 package dev.tidemark.index.search.cache;
 
-import org.apache.lucene.index.Term;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
-/** A term, with the form in which {@link HeapPostings} looks it up. Immutable. */
+/** A term in the form in which {@link CachedPostings} looks it up. Immutable. */
 public final class TermKey {
     private static final int LENGTH_BYTES = 2;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     final int[] words;
     final int hash;
-    private final Term term;
 
-    public TermKey(Term term) {
-        this.term = term;
-        words = packBytes(term.bytes());
+    public TermKey(BytesRef term) {
+        words = packBytes(term);
         hash = hashWords(words);
-    }
-
-    public Term getTerm() {
-        return term;
     }
 
     static int countWords(BytesRef term) {

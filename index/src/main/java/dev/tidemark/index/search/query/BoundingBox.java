@@ -9,8 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.lucene.document.LatLonDocValuesField;
-import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.search.Query;
 import tools.jackson.databind.JsonNode;
 
@@ -45,9 +44,15 @@ record BoundingBox(double top, double left, double bottom, double right) {
         if (!(field instanceof GeoPointMapping)) {
             throw FieldQueries.createTypeError(field, "geo_bounding_box");
         }
-        return FieldQueries.selectAccessPath(
-                field,
-                LatLonPoint.newBoxQuery(field.getName(), bottom, top, left, right),
-                LatLonDocValuesField.newSlowBoxQuery(field.getName(), bottom, top, left, right));
+        int minLatitude = GeoEncodingUtils.encodeLatitudeCeil(bottom);
+        int maxLatitude = GeoEncodingUtils.encodeLatitude(top);
+        // No point is stored at 180 degrees, so such a box starts at -180.
+        int minLongitude = GeoEncodingUtils.encodeLongitudeCeil(left == 180 ? -180 : left);
+        int maxLongitude = GeoEncodingUtils.encodeLongitude(right);
+        return minLatitude > maxLatitude || (left < right && minLongitude > maxLongitude)
+                ? FieldQueries.NO_MATCH
+                : FieldQueries.createAreaQuery(
+                        field,
+                        new GeoArea(field.getName(), minLatitude, maxLatitude, minLongitude, maxLongitude, null));
     }
 }

@@ -15,8 +15,6 @@ import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
-import org.apache.lucene.document.LatLonDocValuesField;
-import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.SortedSetDocValuesField;
@@ -24,7 +22,6 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
-import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PrefixQuery;
@@ -84,10 +81,9 @@ final class FieldQueries {
                             == type.parseNumber(value, RoundingMode.CEILING))
                     .mapToLong(value -> type.parseNumber(value, RoundingMode.FLOOR))
                     .toArray();
-            return selectAccessPath(
-                    field,
-                    LongPoint.newSetQuery(field.getName(), numbers),
-                    SortedNumericDocValuesField.newSlowSetQuery(field.getName(), numbers));
+            return field.hasDocValues()
+                    ? new ColumnQuery(NumericSet.fromValues(field.getName(), numbers), field.isIndexed())
+                    : LongPoint.newSetQuery(field.getName(), numbers);
         }
         if (field instanceof NumericMapping numeric
                 && numeric.getType() == NumericType.BOOLEAN
@@ -179,11 +175,7 @@ final class FieldQueries {
         if (!(field instanceof GeoPointMapping)) {
             throw createTypeError(field, "geo_distance");
         }
-        return selectAccessPath(
-                field,
-                LatLonPoint.newDistanceQuery(field.getName(), center.latitude(), center.longitude(), meters),
-                LatLonDocValuesField.newSlowDistanceQuery(
-                        field.getName(), center.latitude(), center.longitude(), meters));
+        return createAreaQuery(field, GeoArea.createCircle(field.getName(), center, meters));
     }
 
     private static Bound parseBound(
@@ -204,12 +196,12 @@ final class FieldQueries {
     }
 
     /** A date without a time stands for a range of milliseconds. */
-    private Conjunction.Range encodeValue(NumericMapping field, String value) {
+    private NumericRange encodeValue(NumericMapping field, String value) {
         Bound bound = new Bound(value, true);
         return encodeRange(field, bound, bound, new DateMath(field.getDateFormat(), ZoneOffset.UTC, nowMillis));
     }
 
-    private static Conjunction.Range encodeRange(NumericMapping field, Bound lower, Bound upper, DateMath dateMath) {
+    private static NumericRange encodeRange(NumericMapping field, Bound lower, Bound upper, DateMath dateMath) {
         // The encoding is dense and preserves order, so an exclusive bound is the adjacent encoded value.
         long minimum = lower.value() == null
                 ? Long.MIN_VALUE
@@ -219,13 +211,13 @@ final class FieldQueries {
         boolean excludeMinimum = lower.value() != null && !lower.inclusive();
         boolean excludeMaximum = upper.value() != null && !upper.inclusive();
         if ((excludeMinimum && minimum == Long.MAX_VALUE) || (excludeMaximum && maximum == Long.MIN_VALUE)) {
-            return new Conjunction.Range(field.getName(), 1, 0);
+            return new NumericRange(field.getName(), 1, 0);
         }
-        return new Conjunction.Range(
+        return new NumericRange(
                 field.getName(), minimum + (excludeMinimum ? 1 : 0), maximum - (excludeMaximum ? 1 : 0));
     }
 
-    private static Query createNumericQuery(NumericMapping field, Conjunction.Range range) {
+    private static Query createNumericQuery(NumericMapping field, NumericRange range) {
         long minimum = range.lowest();
         long maximum = range.highest();
         if (minimum > maximum) {
@@ -241,7 +233,7 @@ final class FieldQueries {
             }
             return minimum > 1 || maximum < 0 ? NO_MATCH : new TermQuery(field.createBooleanTerm(maximum));
         }
-        return field.hasDocValues() ? new NumericRangeQuery(range) : LongPoint.newRangeQuery(name, minimum, maximum);
+        return field.hasDocValues() ? new ColumnQuery(range, true) : LongPoint.newRangeQuery(name, minimum, maximum);
     }
 
     /** Returns the highest encoded value at or below {@code value} for {@code lte} and {@code gt}, else the lowest at or above. */
@@ -259,11 +251,8 @@ final class FieldQueries {
         return type == NumericType.BYTE || type == NumericType.SHORT ? NumericType.INTEGER : type;
     }
 
-    static Query selectAccessPath(FieldMapping field, Query indexQuery, Query docValuesQuery) {
-        if (field.isIndexed() && field.hasDocValues()) {
-            return new IndexOrDocValuesQuery(indexQuery, docValuesQuery);
-        }
-        return field.isIndexed() ? indexQuery : docValuesQuery;
+    static Query createAreaQuery(FieldMapping field, GeoArea area) {
+        return field.hasDocValues() ? new ColumnQuery(area, field.isIndexed()) : area.createLuceneQuery(true);
     }
 
     private static MultiTermQuery.RewriteMethod selectRewriteMethod(FieldMapping field) {

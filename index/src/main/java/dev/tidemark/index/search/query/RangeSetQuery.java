@@ -30,20 +30,20 @@ final class RangeSetQuery extends Query {
     private final long[] upperBounds;
 
     /** Takes one or more ranges of the same field. */
-    RangeSetQuery(List<Conjunction.Range> ranges) {
-        List<Conjunction.Range> sorted = ranges.stream()
-                .sorted(Comparator.comparingLong(Conjunction.Range::lowest))
+    RangeSetQuery(List<NumericRange> ranges) {
+        List<NumericRange> sorted = ranges.stream()
+                .sorted(Comparator.comparingLong(NumericRange::lowest))
                 .toList();
         fieldName = sorted.getFirst().fieldName();
-        lowerBounds = sorted.stream().mapToLong(Conjunction.Range::lowest).toArray();
-        upperBounds = sorted.stream().mapToLong(Conjunction.Range::highest).toArray();
+        lowerBounds = sorted.stream().mapToLong(NumericRange::lowest).toArray();
+        upperBounds = sorted.stream().mapToLong(NumericRange::highest).toArray();
         for (int i = 1; i < upperBounds.length; i++) {
             upperBounds[i] = Math.max(upperBounds[i - 1], upperBounds[i]);
         }
     }
 
-    Conjunction.Range getEnclosingRange() {
-        return new Conjunction.Range(fieldName, lowerBounds[0], upperBounds[upperBounds.length - 1]);
+    NumericRange getEnclosingRange() {
+        return new NumericRange(fieldName, lowerBounds[0], upperBounds[upperBounds.length - 1]);
     }
 
     private boolean containsValue(long value) {

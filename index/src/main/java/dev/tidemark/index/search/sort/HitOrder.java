@@ -23,6 +23,9 @@ public final class HitOrder {
     /** Whether the only requested column is the descending score. */
     final boolean relevanceOrder;
 
+    /** The first column of the index sort. */
+    final SortColumn indexColumn;
+
     private final int requestedCount;
     private final int scoreIndex;
     private final int seqNoIndex;
@@ -35,6 +38,7 @@ public final class HitOrder {
         indexColumns.stream().filter(column -> !all.contains(column)).forEachOrdered(all::add);
         indexOrder = all.size() >= indexColumns.size()
                 && all.subList(0, indexColumns.size()).equals(indexColumns);
+        indexColumn = indexColumns.getFirst();
         seqNoIndex = all.indexOf(indexColumns.getLast());
         columns = all.toArray(SortColumn[]::new);
         this.searchAfter = searchAfter;

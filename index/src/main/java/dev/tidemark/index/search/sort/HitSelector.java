@@ -1,14 +1,13 @@
 package dev.tidemark.index.search.sort;
 
-import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
-import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.LongHeap;
 import org.apache.lucene.util.NumericUtils;
@@ -16,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Narrows batches of matches down by their first sort value alone, so that a {@link TopHitsCollector} reads the other
- * columns only of the best hits and of their ties. A key is that value, encoded so that higher is better. Not
- * thread-safe.
+ * columns only of the best hits and of their ties. A key is that value, encoded so that higher is better. An order without such a key, by a keyword or with the score in a later column, passes every match on. Not thread-safe.
  */
 public final class HitSelector {
     private static final int MAX_PENDING_COUNT = 1 << 15;
+
+    /** A filter on a keyword visits every term in its range, so that range must be a small share of the terms. */
+    private static final long MIN_MATCHES_PER_KEPT_TERM = 64;
 
     private final TopHitsCollector hits;
     private final HitOrder order;
@@ -31,6 +32,8 @@ public final class HitSelector {
     private final SortColumn keyColumn;
 
     private final boolean keyIsScore;
+    private final boolean keyed;
+
     /** The key of {@code search_after}, if there is one. Only the collector can tell which of its ties follow it. */
     private final long afterKey;
 
@@ -39,7 +42,13 @@ public final class HitSelector {
     private final List<SegmentSelector> pendingSegments = new ArrayList<>();
     private long[] pendingKeys = new long[256];
     private int[] pendingDocIds = new int[256];
-    private long[] batchKeys = new long[0];
+    private long offeredCount;
+    private int thresholdVersion;
+
+    // The last result of findCompetitiveFilter, and the value that it was created from.
+    private @Nullable Query filter;
+    private @Nullable Object filterValue;
+
     private int pendingCount;
 
     /** At least {@code capacity} matches have this key or a higher one, so a lower key cannot be among the best. */
@@ -54,63 +63,69 @@ public final class HitSelector {
         boolean skipsScore = constantScore != null && order.isScoreFirst() && !(order.columns[1] instanceof TermColumn);
         keyColumn = order.columns[skipsScore ? 1 : 0];
         keyIsScore = order.isScoreFirst() && !skipsScore;
+        keyed = !(keyColumn instanceof TermColumn) && (order.isScoreFirst() || !hits.needsScores());
         Object[] searchAfter = order.searchAfter;
         hasAfterKey = searchAfter != null;
-        afterKey = searchAfter == null ? Long.MAX_VALUE : encodeKey((Long) searchAfter[0]);
+        afterKey = searchAfter == null || !keyed ? Long.MAX_VALUE : encodeKey((Long) searchAfter[0]);
         bestKeys = new LongHeap(Math.max(1, capacity));
     }
 
     public boolean needsScores() {
-        return capacity > 0 && keyIsScore;
+        return keyed ? keyIsScore : hits.needsScores();
     }
 
     /** Returns whether the best matches of a sorted segment are its first. */
-    public boolean followsIndexSort() {
+    private boolean followsIndexSort() {
         return order.indexOrder || (order.relevanceOrder && constantScore != null);
     }
 
-    /** The previous result must not be used after this call. An unsorted segment may be opened once for each part. */
+    /** The previous result must not be used after this call. A segment may be opened once for each part. */
     public SegmentSelector openSegment(CachedSegment segment, int segmentIndex) {
         return new SegmentSelector(segment, segmentIndex);
     }
 
-    /** Returns whether {@link #createBlockFilter} can skip most of the documents of {@code segment}. */
-    public boolean canSkipBlocks(CachedSegment segment) throws IOException {
-        return listBlockExtremes(segment, true).length > 0;
-    }
-
-    public boolean isKeyField(String fieldName) {
-        return keyColumn instanceof SortColumn.Numeric column
-                && column.field().getName().equals(fieldName);
-    }
-
     /**
-     * Returns a test of whether a {@linkplain CachedSegment#listBlockExtremes block} can still have one of the best
-     * hits.
+     * Returns whether later documents tend to be better: in the reverse of the index sort, and where the order of
+     * insertion meets a sort by descending date.
      */
-    public IntPredicate createBlockFilter(CachedSegment segment) throws IOException {
-        long[] bestValues = listBlockExtremes(segment, true);
-        IntPredicate afterFilter = createAfterFilter(segment);
-        return block ->
-                block >= bestValues.length || (encodeKey(bestValues[block]) >= threshold && afterFilter.test(block));
+    public boolean prefersLastDocuments(CachedSegment segment) {
+        if (segment.isSorted() && !(order.indexColumn instanceof SortColumn.SeqNo)) {
+            return keyColumn instanceof SortColumn.Numeric key
+                    && order.indexColumn instanceof SortColumn.Numeric first
+                    && key.field().equals(first.field())
+                    && key.descending() != first.descending();
+        }
+        return keyColumn.descending()
+                && (keyColumn instanceof SortColumn.SeqNo
+                        || (keyColumn instanceof SortColumn.Numeric key
+                                && key.field().getType() == NumericType.DATE));
     }
 
-    /** Returns a test of whether a block can have a document that follows {@code search_after}. */
-    public IntPredicate createAfterFilter(CachedSegment segment) throws IOException {
-        long[] worstValues = hasAfterKey ? listBlockExtremes(segment, false) : new long[0];
-        return block -> block >= worstValues.length || encodeKey(worstValues[block]) <= afterKey;
+    /** Returns a number that changes whenever fewer documents may have become competitive. It is not negative. */
+    public int getThresholdVersion() {
+        return thresholdVersion;
     }
 
-    private long[] listBlockExtremes(CachedSegment segment, boolean best) throws IOException {
-        boolean maxima = keyColumn.descending() == best;
-        return switch (keyColumn) {
-            case SortColumn.Numeric column ->
-                segment.listBlockExtremes(column.field().getName(), maxima);
-            case SortColumn.SeqNo _ -> segment.listBlockExtremes(StoredDocuments.SEQ_NO_FIELD, maxima);
-            default -> new long[0];
-        };
+    /** Returns a filter that every document that can still be among the best hits matches, if one is known. */
+    public @Nullable Query findCompetitiveFilter() {
+        Object worst =
+                keyed ? (threshold == Long.MIN_VALUE ? null : (Object) encodeKey(threshold)) : hits.findBottomValue();
+        Object best = order.searchAfter == null ? null : order.searchAfter[0];
+        if (keyIsScore
+                || hits.tracksScores()
+                || (worst == null && best == null)
+                || (keyColumn instanceof TermColumn
+                        && (worst == null || offeredCount < MIN_MATCHES_PER_KEPT_TERM * capacity))) {
+            return null;
+        }
+        if (filter == null || !Objects.equals(worst, filterValue)) {
+            filterValue = worst;
+            filter = keyColumn.descending() ? keyColumn.createFilter(worst, best) : keyColumn.createFilter(best, worst);
+        }
+        return filter;
     }
 
+    /** The encoding is its own inverse. */
     private long encodeKey(long value) {
         return keyColumn.descending() ? value : ~value;
     }
@@ -148,6 +163,7 @@ public final class HitSelector {
         private final boolean bestFirst;
         private final boolean tiesBreakByDocId;
         private SortColumn.@Nullable LongReader values;
+        private TopHitsCollector.@Nullable SegmentCollector directCollector;
         private boolean competitive = capacity > 0;
         private int addedCount;
 
@@ -161,7 +177,7 @@ public final class HitSelector {
             this.segment = segment;
             this.segmentIndex = segmentIndex;
             boolean sorted = segment.isSorted();
-            bestFirst = sorted && followsIndexSort();
+            bestFirst = sorted && followsIndexSort() && !hits.tracksScores();
             tiesBreakByDocId = sorted && order.relevanceOrder;
         }
 
@@ -170,39 +186,74 @@ public final class HitSelector {
             return competitive;
         }
 
-        /** {@code scores} is read only if {@link #needsScores} is true. */
-        public void addMatches(int[] docIds, int count, double[] scores) throws IOException {
-            if (bestFirst) {
+        public boolean prefersSmallBatch() {
+            return bestFirst || threshold == Long.MIN_VALUE;
+        }
+
+        /** Returns the lowest score with which a later match of the segment can be among the best hits. */
+        public float getMinScore() {
+            if (!keyIsScore || threshold == Long.MIN_VALUE) {
+                return 0;
+            }
+            float score = Math.min(decodeScore(threshold), Math.nextDown(Float.MAX_VALUE));
+            return tiesBreakByDocId && tieCount >= capacity ? Math.nextUp(score) : score;
+        }
+
+        /** {@code scores} is read only if {@link #needsScores} is true. {@code keys} is overwritten. */
+        public void addMatches(int[] docIds, int count, float[] scores, long[] keys) throws IOException {
+            if (!keyed) {
+                offerMatches(docIds, count, scores);
+            } else if (keyIsScore) {
+                float minScore = getMinScore();
+                for (int i = 0; i < count; i++) {
+                    if (scores[i] >= minScore) {
+                        addIfCompetitive(docIds[i], NumericUtils.floatToSortableInt(scores[i]));
+                        minScore = getMinScore();
+                    }
+                }
+            } else if (bestFirst) {
                 for (int i = 0; i < count && competitive; i++) {
-                    long key = readKey(docIds[i], scores[i]);
+                    long key = encodeKey(getValues().readLong(docIds[i]));
                     competitive = key >= threshold && addedCount < capacity;
                     if (competitive) {
                         addCandidate(docIds[i], key);
                     }
                 }
-                return;
-            }
-            batchKeys = ArrayUtil.growNoCopy(batchKeys, count);
-            long[] keys = batchKeys;
-            // A loop of its own lets the cache misses overlap.
-            for (int i = 0; i < count; i++) {
-                keys[i] = readKey(docIds[i], scores[i]);
-            }
-            for (int i = 0; i < count; i++) {
-                if (keys[i] > threshold || (keys[i] == threshold && !(tiesBreakByDocId && tieCount++ >= capacity))) {
-                    addCandidate(docIds[i], keys[i]);
+            } else {
+                getValues().readLongs(docIds, count, encodeKey(threshold), keys);
+                for (int i = 0; i < count; i++) {
+                    if (encodeKey(keys[i]) >= threshold) {
+                        addIfCompetitive(docIds[i], encodeKey(keys[i]));
+                    }
                 }
             }
         }
 
-        private long readKey(int docId, double score) throws IOException {
-            if (keyIsScore) {
-                return NumericUtils.floatToSortableInt((float) score);
+        private void offerMatches(int[] docIds, int count, float[] scores) throws IOException {
+            if (directCollector == null) {
+                directCollector = hits.openSegment(segment, segmentIndex);
             }
+            offeredCount += count;
+            for (int i = 0; i < count && competitive; i++) {
+                competitive =
+                        directCollector.offerDocument(docIds[i], needsScores() ? scores[i] : Float.NaN) || !bestFirst;
+            }
+            thresholdVersion++;
+        }
+
+        private SortColumn.LongReader getValues() throws IOException {
             if (values == null) {
                 values = (SortColumn.LongReader) keyColumn.openReader(segment, TopHitsCollector.NO_SCORER);
             }
-            return encodeKey(values.readLong(docId));
+            return values;
+        }
+
+        private void addIfCompetitive(int docId, long key) {
+            if (key > threshold || !tiesBreakByDocId || tieCount < capacity) {
+                tieCount += key == threshold ? 1 : 0;
+                thresholdVersion += tieCount == capacity ? 1 : 0;
+                addCandidate(docId, key);
+            }
         }
 
         private void addCandidate(int docId, long key) {
@@ -227,6 +278,7 @@ public final class HitSelector {
             bestKeys.insertWithOverflow(key);
             if (bestKeys.size() == capacity && bestKeys.top() > threshold) {
                 threshold = bestKeys.top();
+                thresholdVersion++;
                 tieCount = 0;
             }
         }
@@ -237,7 +289,7 @@ public final class HitSelector {
             for (int i = pendingStart; i < pendingEnd; i++) {
                 long key = pendingKeys[i];
                 if (key >= minimumKey) {
-                    collector = collector == null ? hits.createLeafCollector(segment, segmentIndex, true) : collector;
+                    collector = collector == null ? hits.openSegment(segment, segmentIndex) : collector;
 
                     if (!collector.offerDocument(pendingDocIds[i], decodeScore(key)) && tiesBreakByDocId) {
                         minimumKey = key + 1;

@@ -1,26 +1,22 @@
 package dev.tidemark.index.search.sort;
 
-import dev.tidemark.core.mapping.GeoPoint;
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.index.search.query.ColumnQuery;
+import dev.tidemark.index.search.query.NumericRange;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import org.apache.lucene.document.LongField;
-import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.util.NumericUtils;
-import org.apache.lucene.util.SloppyMath;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -30,7 +26,7 @@ import tools.jackson.databind.JsonNode;
  * ascending order, and which is comparable across segments and shards.
  */
 public sealed interface SortColumn
-        permits SortColumn.Score, SortColumn.SeqNo, SortColumn.Numeric, SortColumn.Distance, TermColumn {
+        permits SortColumn.Score, SortColumn.SeqNo, SortColumn.Numeric, DistanceColumn, TermColumn {
     boolean descending();
 
     Reader openReader(CachedSegment segment, Scorable scorer) throws IOException;
@@ -39,6 +35,14 @@ public sealed interface SortColumn
     Object parseValue(JsonNode json);
 
     void writeValue(Object value, JsonGenerator generator);
+
+    /**
+     * Returns a filter for at least the documents whose value is within the inclusive bounds, if the index can provide one. A
+     * null bound is open.
+     */
+    default @Nullable Query createFilter(@Nullable Object lowest, @Nullable Object highest) {
+        return null;
+    }
 
     /** The values of one segment. Doc ids must not decrease between calls. */
     interface Reader {
@@ -51,6 +55,13 @@ public sealed interface SortColumn
     /** A reader of {@code Long} values. */
     interface LongReader extends Reader {
         long readLong(int docId) throws IOException;
+
+        /** Reads a batch. Any value that sorts after {@code worstValue} may stand for another such value. */
+        default void readLongs(int[] docIds, int count, long worstValue, long[] values) throws IOException {
+            for (int i = 0; i < count; i++) {
+                values[i] = readLong(docIds[i]);
+            }
+        }
 
         @Override
         default Object readValue(int docId) throws IOException {
@@ -69,6 +80,11 @@ public sealed interface SortColumn
         public long readLong(int docId) {
             return column.readValue(docId, missingValue);
         }
+
+        @Override
+        public void readLongs(int[] docIds, int count, long worstValue, long[] values) {
+            column.readValues(docIds, count, missingValue, values);
+        }
     }
 
     /** How a document with several values is reduced to one. */
@@ -79,7 +95,7 @@ public sealed interface SortColumn
         AVG,
         MEDIAN;
 
-        private double reduceValues(double[] values) {
+        double reduceValues(double[] values) {
             Arrays.sort(values);
             return switch (this) {
                 case MIN -> values[0];
@@ -147,6 +163,11 @@ public sealed interface SortColumn
         }
 
         @Override
+        public Query createFilter(@Nullable Object lowest, @Nullable Object highest) {
+            return new ColumnQuery(createRange(StoredDocuments.SEQ_NO_FIELD, lowest, highest), false);
+        }
+
+        @Override
         public Object parseValue(JsonNode json) {
             return NumericType.LONG.parseNumber(json.asString(), RoundingMode.UNNECESSARY);
         }
@@ -173,14 +194,11 @@ public sealed interface SortColumn
             return docId -> values.advanceExact(docId) ? selectValue(values) : missingValue;
         }
 
-        /** Returns a filter for at least the documents with a sort value within the bounds, if the field has points. */
-        @Nullable
-        Query createRangeFilter(@Nullable Long lowest, @Nullable Long highest) {
-            return field.isIndexed() && field.getType() != NumericType.BOOLEAN && (mode == Mode.MIN || mode == Mode.MAX)
-                    ? LongField.newRangeQuery(
-                            field.getName(),
-                            Objects.requireNonNullElse(lowest, Long.MIN_VALUE),
-                            Objects.requireNonNullElse(highest, Long.MAX_VALUE))
+        @Override
+        public @Nullable Query createFilter(@Nullable Object lowest, @Nullable Object highest) {
+            NumericRange range = createRange(field.getName(), lowest, highest);
+            return (mode == Mode.MIN || mode == Mode.MAX) && !range.containsValue(missingValue)
+                    ? new ColumnQuery(range, field.isIndexed() && field.getType() != NumericType.BOOLEAN)
                     : null;
         }
 
@@ -230,39 +248,10 @@ public sealed interface SortColumn
         }
     }
 
-    /** The distance between a {@code geo_point} field and {@code origins}; infinite without a value. */
-    record Distance(String fieldName, List<GeoPoint> origins, double metersPerUnit, boolean descending, Mode mode)
-            implements SortColumn {
-        @Override
-        public LongReader openReader(CachedSegment segment, Scorable scorer) throws IOException {
-            SortedNumericDocValues points = DocValues.getSortedNumeric(segment.getReader(), fieldName);
-            return docId -> NumericType.DOUBLE.encodeDouble(
-                    points.advanceExact(docId) ? computeDistance(points) : Double.POSITIVE_INFINITY);
-        }
-
-        private double computeDistance(SortedNumericDocValues points) throws IOException {
-            double[] distances = new double[points.docValueCount() * origins.size()];
-            for (int i = 0; i < distances.length; ) {
-                long point = points.nextValue();
-                double latitude = GeoEncodingUtils.decodeLatitude((int) (point >> 32));
-                double longitude = GeoEncodingUtils.decodeLongitude((int) point);
-                for (GeoPoint origin : origins) {
-                    distances[i++] =
-                            SloppyMath.haversinMeters(origin.latitude(), origin.longitude(), latitude, longitude)
-                                    / metersPerUnit;
-                }
-            }
-            return mode.reduceValues(distances);
-        }
-
-        @Override
-        public Object parseValue(JsonNode json) {
-            return NumericType.DOUBLE.encodeDouble(Double.parseDouble(json.asString()));
-        }
-
-        @Override
-        public void writeValue(Object value, JsonGenerator generator) {
-            generator.writeNumber(NumericType.DOUBLE.decodeDouble((Long) value));
-        }
+    private static NumericRange createRange(String fieldName, @Nullable Object lowest, @Nullable Object highest) {
+        return new NumericRange(
+                fieldName,
+                lowest == null ? Long.MIN_VALUE : (Long) lowest,
+                highest == null ? Long.MAX_VALUE : (Long) highest);
     }
 }

@@ -155,7 +155,7 @@ public final class SortParser {
             throw new IllegalArgumentException(
                     "[_geo_distance] needs 1 to " + MAX_ELEMENT_COUNT + " points, and a [mode] other than sum");
         }
-        return new SortColumn.Distance(name, origins, metersPerUnit, descending, mode);
+        return new DistanceColumn(name, origins, metersPerUnit, descending, mode);
     }
 
     private FieldMapping getField(String name) {

@@ -50,11 +50,14 @@ record TermColumn(String fieldName, boolean indexed, boolean descending, boolean
                 missingValue);
     }
 
-    /** Returns a filter for at least the documents with a term within the bounds, if the field has postings. */
-    @Nullable
-    Query createRangeFilter(@Nullable BytesRef lowest, @Nullable BytesRef highest) {
-        BytesRef lowestTerm = convertBound(lowest);
-        BytesRef highestTerm = convertBound(highest);
+    @Override
+    public @Nullable Query createFilter(@Nullable Object lowest, @Nullable Object highest) {
+        if ((lowest == null || missingValue.compareTo((BytesRef) lowest) >= 0)
+                && (highest == null || missingValue.compareTo((BytesRef) highest) <= 0)) {
+            return null;
+        }
+        BytesRef lowestTerm = convertBound((BytesRef) lowest);
+        BytesRef highestTerm = convertBound((BytesRef) highest);
         return indexed && (lowest == null) == (lowestTerm == null) && (highest == null) == (highestTerm == null)
                 ? new TermRangeQuery(fieldName, lowestTerm, highestTerm, true, true)
                 : null;

@@ -1,0 +1,108 @@
+package dev.tidemark.index.search.execution;
+
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Documents that match all required clauses and not the prohibited one. An optional clause adds to their scores. */
+final class BooleanPlan extends Plan {
+    /** Not empty, and in their opening order. */
+    private final List<Plan> required;
+
+    private final List<Plan> scoring = new ArrayList<>();
+    private final @Nullable Plan optional;
+    private final @Nullable Plan prohibited;
+
+    BooleanPlan(List<Plan> required, @Nullable Plan optional, @Nullable Plan prohibited) {
+        super(optional == null ? sumConstantScores(required) : Float.NaN);
+        this.required = required;
+        this.optional = optional;
+        this.prohibited = prohibited;
+        required.sort(Comparator.comparing(Plan::getOpeningOrder));
+        for (Plan clause : required) {
+            if (clause.constantScore != 0) {
+                scoring.add(clause);
+            }
+        }
+    }
+
+    private static float sumConstantScores(List<Plan> clauses) {
+        double sum = 0;
+        for (Plan clause : clauses) {
+            sum += clause.constantScore;
+        }
+        return (float) sum;
+    }
+
+    @Override
+    OpeningOrder getOpeningOrder() {
+        return required.getFirst().getOpeningOrder();
+    }
+
+    @Override
+    public int getMinMatchCount() {
+        return required.size() == 1 && prohibited == null ? required.getFirst().getMinMatchCount() : 0;
+    }
+
+    @Override
+    public int countLiveMatches(CachedSegment segment) throws IOException {
+        return required.size() == 1 && prohibited == null ? required.getFirst().countLiveMatches(segment) : -1;
+    }
+
+    @Override
+    @Nullable
+    Matcher createMatcher(DocRange range, long leadCost, double minScore) throws IOException {
+        boolean distributes = minScore > 0 && (scoring.size() > 1 || optional != null);
+        double requiredSum = distributes ? sumMaxScores(range) : 0;
+        double sum = requiredSum + (distributes && optional != null ? optional.getMaxScore(range) : 0);
+        Matcher matcher = null;
+        long cost = leadCost;
+        for (Plan clause : required) {
+            double clauseMinScore = clause.constantScore == 0
+                    ? 0
+                    : subtractScore(minScore, distributes ? sumOtherScores(sum, clause.getMaxScore(range)) : 0);
+            Matcher next = clause.openMatcher(range, cost, clauseMinScore);
+            matcher = matcher == null || next == null ? next : ConjunctionMatcher.intersectMatchers(matcher, next);
+            if (matcher == null) {
+                return null;
+            }
+            cost = Math.min(cost, matcher.getCost());
+        }
+        double optionalMinScore = subtractScore(minScore, requiredSum);
+        if (matcher != null && optional != null && optionalMinScore > 0) {
+            matcher = optional.filterMatcher(matcher, range, optionalMinScore);
+        }
+        Matcher excluded = matcher == null || prohibited == null ? null : prohibited.openMatcher(range, cost, 0);
+        return matcher == null || excluded == null
+                ? matcher
+                : ConjunctionMatcher.intersectMatchers(
+                        matcher, new CountingMatcher(List.of(excluded), 0, 0, Matcher.VERIFICATION_COST - 1));
+    }
+
+    @Override
+    float computeMaxScore(DocRange range) throws IOException {
+        return (float) sumMaxScores(range) + (optional == null ? 0 : optional.getMaxScore(range));
+    }
+
+    private double sumMaxScores(DocRange range) throws IOException {
+        double sum = 0;
+        for (Plan clause : scoring) {
+            sum += clause.getMaxScore(range);
+        }
+        return sum;
+    }
+
+    @Override
+    BatchScorer createScorer(CachedSegment segment) throws IOException {
+        List<BatchScorer> scorers = new ArrayList<>(scoring.size());
+        for (Plan clause : scoring) {
+            scorers.add(clause.openScorer(segment));
+        }
+        BatchScorer sum = scorers.size() == 1 ? scorers.getFirst() : new SumScorer(workspace, scorers);
+        BatchScorer addition = optional == null ? null : optional.openOptionalScorer(segment);
+        return addition == null ? sum : new SumScorer(workspace, List.of(sum, addition));
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tidemark.index.search.execution;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Documents that match all clauses. The cheapest clause leads, and the others test its batches. */
+final class ConjunctionMatcher extends Matcher {
+    /** By ascending cost. */
+    private final Matcher[] clauses;
+
+    // The intersection of the clauses that are intervals.
+    private final int start;
+    private final int end;
+
+    private ConjunctionMatcher(Matcher[] clauses, int start, int end) {
+        super(clauses[0].workspace, Math.min(clauses[0].getCost(), end - start));
+        this.clauses = clauses;
+        this.start = start;
+        this.end = end;
+    }
+
+    /** Returns null if no document can match both. */
+    static @Nullable Matcher intersectMatchers(Matcher left, Matcher right) {
+        List<Matcher> clauses = new ArrayList<>(4);
+        int start = 0;
+        int end = Integer.MAX_VALUE;
+        for (Matcher matcher : new Matcher[] {left, right}) {
+            if (matcher instanceof IntervalMatcher interval) {
+                start = Math.max(start, interval.start);
+                end = Math.min(end, interval.end);
+            } else if (matcher instanceof ConjunctionMatcher conjunction) {
+                start = Math.max(start, conjunction.start);
+                end = Math.min(end, conjunction.end);
+                for (Matcher clause : conjunction.clauses) {
+                    insertByCost(clauses, clause);
+                }
+            } else {
+                insertByCost(clauses, matcher);
+            }
+        }
+        if (start >= end) {
+            return null;
+        }
+        return clauses.isEmpty()
+                ? new IntervalMatcher(left.workspace, start, end)
+                : new ConjunctionMatcher(clauses.toArray(new Matcher[0]), start, end);
+    }
+
+    private static void insertByCost(List<Matcher> clauses, Matcher clause) {
+        int index = clauses.size();
+        while (index > 0 && clauses.get(index - 1).getCost() > clause.getCost()) {
+            index--;
+        }
+        clauses.add(index, clause);
+    }
+
+    @Override
+    public int findWindowEnd(int from, int maxCount) throws IOException {
+        int windowEnd = from >= end ? end : clauses[0].findWindowEnd(Math.max(from, start), maxCount);
+        return windowEnd >= end ? Integer.MAX_VALUE : windowEnd;
+    }
+
+    @Override
+    public int readMatches(int from, int to, int[] docIds) throws IOException {
+        if (from >= end || to <= start) {
+            return 0;
+        }
+        return testClauses(1, docIds, clauses[0].readMatches(Math.max(from, start), Math.min(to, end), docIds));
+    }
+
+    @Override
+    public int retainMatches(int[] docIds, int count) throws IOException {
+        boolean inside = docIds[0] >= start && docIds[count - 1] < end;
+        return testClauses(
+                0, docIds, inside ? count : new IntervalMatcher(workspace, start, end).retainMatches(docIds, count));
+    }
+
+    private int testClauses(int firstClause, int[] docIds, int count) throws IOException {
+        int retainedCount = count;
+        for (int i = firstClause; i < clauses.length && retainedCount > 0; i++) {
+            workspace.maybeCheckDeadline();
+            retainedCount = clauses[i].retainMatches(docIds, retainedCount);
+        }
+        return retainedCount;
+    }
+}

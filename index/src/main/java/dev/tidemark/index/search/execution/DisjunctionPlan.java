@@ -1,0 +1,195 @@
+package dev.tidemark.index.search.execution;
+
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Documents that match at least {@code minClauseCount} clauses. The score is the best clause's, plus {@code tieBreaker}
+ * times the others'. That is {@code dis_max}, and with a tie breaker of 1 the {@code should} clauses of a {@code bool}.
+ */
+final class DisjunctionPlan extends Plan {
+    private final List<Plan> clauses;
+    private final int minClauseCount;
+    private final float tieBreaker;
+
+    DisjunctionPlan(List<Plan> clauses, int minClauseCount, float tieBreaker, boolean scored) {
+        super(scored ? Float.NaN : 0);
+        this.clauses = clauses;
+        this.minClauseCount = minClauseCount;
+        this.tieBreaker = tieBreaker;
+    }
+
+    @Override
+    OpeningOrder getOpeningOrder() {
+        OpeningOrder last = OpeningOrder.TERM;
+        for (Plan clause : clauses) {
+            OpeningOrder order = clause.getOpeningOrder();
+            last = order.compareTo(last) > 0 ? order : last;
+        }
+        return last;
+    }
+
+    @Override
+    public int getMinMatchCount() {
+        int count = 0;
+        for (Plan clause : clauses) {
+            count = Math.max(count, clause.getMinMatchCount());
+        }
+        return minClauseCount == 1 ? count : 0;
+    }
+
+    @Override
+    @Nullable
+    Matcher createMatcher(DocRange range, long leadCost, double minScore) throws IOException {
+        double[] minScores = new double[clauses.size()];
+        boolean[] nonEssential = new boolean[clauses.size()];
+        if (minScore > 0) {
+            distributeMinScore(range, minScore, minScores, nonEssential);
+        }
+        Matcher union = DisjunctionMatcher.uniteMatchers(openClauses(range, leadCost, minScores, nonEssential));
+        if (minClauseCount == 1 || union == null) {
+            return union;
+        }
+        Arrays.fill(nonEssential, false);
+        List<Matcher> leads = openClauses(range, leadCost, minScores, nonEssential);
+        if (leads.size() < minClauseCount) {
+            return null;
+        }
+        // Every match has one of the cheapest clauses, since the other clauses are too few.
+        leads.sort(Comparator.comparingLong(Matcher::getCost));
+        Matcher cheapest = DisjunctionMatcher.uniteMatchers(leads.subList(0, leads.size() - minClauseCount + 1));
+        Matcher lead = cheapest != null && cheapest.getCost() < union.getCost() ? cheapest : union;
+        List<Matcher> counted = openClauses(range, Math.min(leadCost, lead.getCost()), minScores, nonEssential);
+        return counted.isEmpty()
+                ? null
+                : ConjunctionMatcher.intersectMatchers(
+                        lead,
+                        new CountingMatcher(counted, minClauseCount, Integer.MAX_VALUE, Matcher.VERIFICATION_COST));
+    }
+
+    /**
+     * Computes the score that a competitive document needs in each clause that it matches, or under a low tie breaker in
+     * its best clause. As in the MaxScore algorithm, the weakest clauses are non-essential if even their sum is too low.
+     */
+    private void distributeMinScore(DocRange range, double minScore, double[] minScores, boolean[] nonEssential)
+            throws IOException {
+        // A maximum's bits above its clause's index, which sort by that maximum.
+        long[] maxima = new long[clauses.size()];
+        double sum = 0;
+        for (int i = 0; i < maxima.length; i++) {
+            float maximum = clauses.get(i).getMaxScore(range);
+            maxima[i] = ((long) Float.floatToRawIntBits(maximum) << Integer.SIZE) | i;
+            sum += maximum;
+        }
+        Arrays.sort(maxima);
+        boolean summed = tieBreaker > 0.5;
+        double weakerSum = 0;
+        for (long entry : maxima) {
+            float maximum = Float.intBitsToFloat((int) (entry >> Integer.SIZE));
+            minScores[(int) entry] = subtractScore(minScore, (summed ? 1 : tieBreaker) * sumOtherScores(sum, maximum));
+            nonEssential[(int) entry] = summed && maximum < subtractScore(minScore, weakerSum);
+            weakerSum += maximum;
+        }
+    }
+
+    private List<Matcher> openClauses(DocRange range, long leadCost, double[] minScores, boolean[] skipped)
+            throws IOException {
+        List<Matcher> matchers = new ArrayList<>(clauses.size());
+        for (int i = 0; i < minScores.length; i++) {
+            Matcher matcher = skipped[i] ? null : clauses.get(i).openMatcher(range, leadCost, minScores[i]);
+            if (matcher != null) {
+                matchers.add(matcher);
+            }
+        }
+        return matchers;
+    }
+
+    @Override
+    float computeMaxScore(DocRange range) throws IOException {
+        double sum = 0;
+        float best = 0;
+        for (Plan clause : clauses) {
+            float maximum = clause.getMaxScore(range);
+            sum += maximum;
+            best = Math.max(best, maximum);
+        }
+        if (tieBreaker == 0 || tieBreaker == 1) {
+            return tieBreaker == 0 ? best : (float) sum;
+        }
+        return Math.nextUp(combineScores(best, sum));
+    }
+
+    @Override
+    @Nullable
+    BatchScorer openOptionalScorer(CachedSegment segment) throws IOException {
+        return minClauseCount == 1 ? createScorer(segment) : super.openOptionalScorer(segment);
+    }
+
+    @Override
+    BatchScorer createScorer(CachedSegment segment) throws IOException {
+        List<BatchScorer> scorers = new ArrayList<>(clauses.size());
+        float[] maxScores = new float[clauses.size()];
+        for (Plan clause : clauses) {
+            BatchScorer scorer = clause.openOptionalScorer(segment);
+            if (scorer != null) {
+                maxScores[scorers.size()] = tieBreaker == 0 ? clause.getMaxScore(DocRange.ofSegment(segment)) : 0;
+                scorers.add(scorer);
+            }
+        }
+        if (scorers.size() == 1) {
+            return scorers.getFirst();
+        }
+        if (tieBreaker == 0) {
+            return createMaximumScorer(scorers, maxScores);
+        }
+        return tieBreaker == 1 ? new SumScorer(workspace, scorers) : createTieBreakingScorer(scorers);
+    }
+
+    private BatchScorer createMaximumScorer(List<BatchScorer> scorers, float[] maxScores) {
+        return (docIds, count, minScore, scores) -> {
+            float[] clauseScores = workspace.floats.acquireElement();
+            Arrays.fill(scores, 0, count, 0);
+            for (int clause = 0; clause < scorers.size(); clause++) {
+                if (maxScores[clause] >= minScore) {
+                    workspace.maybeCheckDeadline();
+                    scorers.get(clause).computeScores(docIds, count, minScore, clauseScores);
+                    for (int i = 0; i < count; i++) {
+                        scores[i] = Math.max(scores[i], clauseScores[i]);
+                    }
+                }
+            }
+            workspace.floats.releaseElement();
+        };
+    }
+
+    private BatchScorer createTieBreakingScorer(List<BatchScorer> scorers) {
+        return (docIds, count, _, scores) -> {
+            float[] clauseScores = workspace.floats.acquireElement();
+            double[] sums = workspace.doubles.acquireElement();
+            Arrays.fill(scores, 0, count, 0);
+            Arrays.fill(sums, 0, count, 0);
+            for (BatchScorer scorer : scorers) {
+                workspace.maybeCheckDeadline();
+                scorer.computeScores(docIds, count, 0, clauseScores);
+                for (int i = 0; i < count; i++) {
+                    scores[i] = Math.max(scores[i], clauseScores[i]);
+                    sums[i] += clauseScores[i];
+                }
+            }
+            for (int i = 0; i < count; i++) {
+                scores[i] = combineScores(scores[i], sums[i]);
+            }
+            workspace.doubles.releaseElement();
+            workspace.floats.releaseElement();
+        };
+    }
+
+    private float combineScores(float best, double sum) {
+        return (float) (best + (sum - best) * tieBreaker);
+    }
+}

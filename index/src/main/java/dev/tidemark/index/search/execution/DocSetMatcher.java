@@ -1,0 +1,149 @@
+package dev.tidemark.index.search.execution;
+
+import dev.tidemark.index.search.cache.PostingList;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Documents that were gathered in any order: as a sorted array if they are few, else as a bit set. Stateless. */
+final class DocSetMatcher extends Matcher {
+    /** Sorting one doc id costs about as much as allocating and scanning this many bits. */
+    private static final int BITS_PER_SORTED_DOCUMENT = 1024;
+
+    private final @Nullable FixedBitSet bits;
+    private final int[] sortedIds;
+    private final int size;
+
+    private DocSetMatcher(Workspace workspace, long maxCount, @Nullable FixedBitSet bits, int[] sortedIds, int size) {
+        super(workspace, maxCount);
+        this.bits = bits;
+        this.sortedIds = sortedIds;
+        this.size = size;
+    }
+
+    /** Accepts repeated documents. */
+    static final class Builder {
+        private final Workspace workspace;
+        private final int maxDoc;
+        private @Nullable FixedBitSet bits;
+        private int[] unsortedIds = new int[0];
+        private long addedCount;
+
+        Builder(Workspace workspace, int maxDoc) {
+            this.workspace = workspace;
+            this.maxDoc = maxDoc;
+        }
+
+        void addDocuments(int[] docIds, int from, int to) {
+            if (bits == null && addedCount + to - from <= 16 + maxDoc / BITS_PER_SORTED_DOCUMENT) {
+                unsortedIds = ArrayUtil.grow(unsortedIds, Math.max(16, (int) addedCount + to - from));
+                System.arraycopy(docIds, from, unsortedIds, (int) addedCount, to - from);
+            } else {
+                if (bits == null) {
+                    bits = new FixedBitSet(maxDoc);
+                    setBits(bits.getBits(), unsortedIds, 0, (int) addedCount);
+                }
+                setBits(bits.getBits(), docIds, from, to);
+            }
+            addedCount += to - from;
+        }
+
+        void addPostings(PostingList postings) {
+            int[] docIds = workspace.ints.acquireElement();
+            for (int from = 0; from < maxDoc; ) {
+                int to = postings.skipPostings(from, docIds.length);
+                addDocuments(docIds, 0, postings.readDocuments(from, to, 0, docIds));
+                from = to;
+            }
+            workspace.ints.releaseElement();
+        }
+
+        void addIterator(DocIdSetIterator iterator) throws IOException {
+            int[] docIds = workspace.ints.acquireElement();
+            for (int docId = iterator.nextDoc(); docId != DocIdSetIterator.NO_MORE_DOCS; ) {
+                int count = 0;
+                for (; count < docIds.length && docId != DocIdSetIterator.NO_MORE_DOCS; docId = iterator.nextDoc()) {
+                    docIds[count++] = docId;
+                }
+                addDocuments(docIds, 0, count);
+            }
+            workspace.ints.releaseElement();
+        }
+
+        private static void setBits(long[] words, int[] docIds, int from, int to) {
+            for (int i = from; i < to; i++) {
+                words[docIds[i] >> 6] |= 1L << docIds[i];
+            }
+        }
+
+        /** Returns null if there are no documents. */
+        @Nullable
+        DocSetMatcher buildMatcher() {
+            if (bits != null || addedCount == 0) {
+                return bits == null
+                        ? null
+                        : new DocSetMatcher(workspace, Math.min(addedCount, maxDoc), bits, unsortedIds, 0);
+            }
+            Arrays.sort(unsortedIds, 0, (int) addedCount);
+            int distinctCount = 1;
+            for (int i = 1; i < (int) addedCount; i++) {
+                if (unsortedIds[i] != unsortedIds[distinctCount - 1]) {
+                    unsortedIds[distinctCount++] = unsortedIds[i];
+                }
+            }
+            return new DocSetMatcher(workspace, distinctCount, null, unsortedIds, distinctCount);
+        }
+    }
+
+    @Override
+    public int findWindowEnd(int from, int maxCount) {
+        if (getCost() <= maxCount) {
+            return Integer.MAX_VALUE;
+        }
+        if (bits == null) {
+            int index = findCeilingIndex(sortedIds, size, from) + maxCount;
+            return index < size ? sortedIds[index] : Integer.MAX_VALUE;
+        }
+        long[] words = bits.getBits();
+        int index = from >> 6;
+        for (int count = 0; index < words.length && (count += Long.bitCount(words[index])) <= maxCount; ) {
+            index++;
+        }
+        return Math.max(index << 6, from + maxCount);
+    }
+
+    @Override
+    public int readMatches(int from, int to, int[] docIds) {
+        if (bits != null) {
+            return bits.intoArray(from, to, 0, docIds);
+        }
+        int firstIndex = findCeilingIndex(sortedIds, size, from);
+        int count = findCeilingIndex(sortedIds, size, to) - firstIndex;
+        System.arraycopy(sortedIds, firstIndex, docIds, 0, count);
+        return count;
+    }
+
+    @Override
+    public int retainMatches(int[] docIds, int count) throws IOException {
+        return new CountingMatcher(List.of(this), 1, 1, 0).retainMatches(docIds, count);
+    }
+
+    @Override
+    void countMatches(int[] docIds, int count, int[] matchCounts) {
+        if (bits != null) {
+            long[] words = bits.getBits();
+            for (int i = 0; i < count; i++) {
+                matchCounts[i] += (int) (words[docIds[i] >> 6] >>> docIds[i]) & 1;
+            }
+            return;
+        }
+        for (int i = findCeilingIndex(sortedIds, size, docIds[0]); i < size && sortedIds[i] <= docIds[count - 1]; i++) {
+            int index = PostingList.findFloorIndex(docIds, count, sortedIds[i]);
+            matchCounts[index] += docIds[index] == sortedIds[i] ? 1 : 0;
+        }
+    }
+}

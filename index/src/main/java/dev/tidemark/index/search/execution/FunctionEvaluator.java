@@ -1,0 +1,121 @@
+package dev.tidemark.index.search.execution;
+
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.index.search.query.FunctionScoreQuery.ScoreFunction;
+import dev.tidemark.index.search.query.ScoreFormula;
+import dev.tidemark.index.search.query.ValueFunction;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the functions of a {@link FunctionPlan} in one segment, each for a whole batch. Not thread-safe. */
+final class FunctionEvaluator {
+    private final Workspace workspace;
+    private final ScoreFormula formula;
+    private final List<SegmentFunction> functions = new ArrayList<>();
+
+    /** A function has a {@code column} or {@code uncachedValues}, unless it is only a weight. */
+    private record SegmentFunction(
+            ScoreFunction definition,
+            @Nullable Matcher filter,
+            @Nullable HeapColumn column,
+            ValueFunction.@Nullable SegmentValues uncachedValues) {}
+
+    FunctionEvaluator(
+            Workspace workspace,
+            CachedSegment segment,
+            List<ScoreFunction> definitions,
+            List<@Nullable Plan> filters,
+            ScoreFormula formula)
+            throws IOException {
+        this.workspace = workspace;
+        this.formula = formula;
+        for (int i = 0; i < definitions.size(); i++) {
+            Plan filter = filters.get(i);
+            Matcher matcher = filter == null ? null : filter.openMatcher(DocRange.ofSegment(segment), 0, 0);
+            ValueFunction values = definitions.get(i).values();
+            HeapColumn column = values == null ? null : FunctionPlan.findColumn(values, segment);
+            if (filter == null || matcher != null) {
+                functions.add(new SegmentFunction(
+                        definitions.get(i),
+                        matcher,
+                        column,
+                        values == null || column != null ? null : values.openSegment(segment.getReader())));
+            }
+        }
+    }
+
+    /** Replaces the inner query's {@code scores} with the final ones, or with 0 where they are below the minimum. */
+    void applyFunctions(int[] docIds, int count, double minQueryScore, float[] scores) throws IOException {
+        int[] candidates = workspace.ints.acquireElement();
+        int[] indexes = workspace.ints.acquireElement();
+        float[] queryScores = workspace.floats.acquireElement();
+        int candidateCount = 0;
+        for (int i = 0; i < count; i++) {
+            candidates[candidateCount] = docIds[i];
+            indexes[candidateCount] = i;
+            queryScores[candidateCount] = scores[i];
+            candidateCount += scores[i] >= minQueryScore ? 1 : 0;
+        }
+        Arrays.fill(scores, 0, count, 0);
+        double[] factors = workspace.doubles.acquireElement();
+        if (candidateCount > 0) {
+            computeFactors(candidates, candidateCount, factors);
+        }
+        for (int i = 0; i < candidateCount; i++) {
+            scores[indexes[i]] = formula.computeScore(queryScores[i], factors[i]);
+        }
+        workspace.doubles.releaseElement();
+        workspace.floats.releaseElement();
+        workspace.ints.releaseElement();
+        workspace.ints.releaseElement();
+    }
+
+    private void computeFactors(int[] docIds, int count, double[] factors) throws IOException {
+        int[] functionCounts = workspace.ints.acquireElement();
+        int[] matchCounts = workspace.ints.acquireElement();
+        double[] weightSums = workspace.doubles.acquireElement();
+        long[] arguments = workspace.longs.acquireElement();
+        Arrays.fill(functionCounts, 0, count, 0);
+        Arrays.fill(weightSums, 0, count, 0);
+        boolean firstOnly = formula.functionMode() == ScoreFormula.FunctionMode.FIRST;
+        for (SegmentFunction function : functions) {
+            workspace.maybeCheckDeadline();
+            Arrays.fill(matchCounts, 0, count, function.filter() == null ? 1 : 0);
+            if (function.filter() != null) {
+                function.filter().countMatches(docIds, count, matchCounts);
+            }
+            if (function.column() != null) {
+                function.column().readValues(docIds, count, 0, arguments);
+            }
+            float weight = function.definition().weight();
+            for (int i = 0; i < count; i++) {
+                if (matchCounts[i] > 0 && !(firstOnly && functionCounts[i] > 0)) {
+                    double value = computeValue(function, docIds[i], arguments[i]) * weight;
+                    factors[i] = functionCounts[i]++ == 0 ? value : formula.accumulateValue(factors[i], value);
+                    weightSums[i] += weight;
+                }
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            factors[i] = formula.computeFactor(factors[i], functionCounts[i], weightSums[i]);
+        }
+        workspace.longs.releaseElement();
+        workspace.doubles.releaseElement();
+        workspace.ints.releaseElement();
+        workspace.ints.releaseElement();
+    }
+
+    private static double computeValue(SegmentFunction function, int docId, long argument) throws IOException {
+        ValueFunction values = function.definition().values();
+        if (values == null || function.column() == null) {
+            return function.uncachedValues() == null
+                    ? 1
+                    : function.uncachedValues().computeValue(docId);
+        }
+        return function.column().hasValue(docId) ? values.computeValue(argument) : values.computeMissingValue();
+    }
+}

@@ -1,0 +1,37 @@
+package dev.tidemark.index.search.execution;
+
+/** Consecutive doc ids: all documents, or a range of the field by which the segment is sorted. */
+final class IntervalMatcher extends Matcher {
+    final int start;
+    final int end;
+
+    IntervalMatcher(Workspace workspace, int start, int end) {
+        super(workspace, end - start);
+        this.start = start;
+        this.end = end;
+    }
+
+    @Override
+    public int findWindowEnd(int from, int maxCount) {
+        int windowEnd = Math.max(from, start) + maxCount;
+        return windowEnd >= end ? Integer.MAX_VALUE : windowEnd;
+    }
+
+    @Override
+    public int readMatches(int from, int to, int[] docIds) {
+        int first = Math.max(from, start);
+        int count = Math.max(0, Math.min(to, end) - first);
+        for (int i = 0; i < count; i++) {
+            docIds[i] = first + i;
+        }
+        return count;
+    }
+
+    @Override
+    public int retainMatches(int[] docIds, int count) {
+        int firstIndex = findCeilingIndex(docIds, count, start);
+        int retainedCount = findCeilingIndex(docIds, count, end) - firstIndex;
+        System.arraycopy(docIds, firstIndex, docIds, 0, retainedCount);
+        return retainedCount;
+    }
+}

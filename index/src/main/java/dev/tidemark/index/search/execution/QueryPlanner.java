@@ -1,0 +1,243 @@
+package dev.tidemark.index.search.execution;
+
+import dev.tidemark.index.search.cache.LiveSearcher;
+import dev.tidemark.index.search.query.ColumnQuery;
+import dev.tidemark.index.search.query.FunctionScoreQuery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.PointInSetQuery;
+import org.apache.lucene.search.PointRangeQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles the queries of one search to plans for one shard. It compiles their rewritten form, in which Lucene has merged
+ * and reordered clauses, so that sums round as Lucene's do. Not thread-safe.
+ */
+public final class QueryPlanner {
+    private final LiveSearcher searcher;
+
+    /** {@code boost} matters also where no score is {@code needed}, since a {@code min_score} applies to boosted scores. */
+    private record Scoring(float boost, boolean needed) {
+        static final Scoring NONE = new Scoring(1, false);
+
+        Scoring dropScores() {
+            return new Scoring(boost, false);
+        }
+    }
+
+    public QueryPlanner(LiveSearcher searcher) {
+        this.searcher = searcher;
+    }
+
+    public Plan createPlan(Query query, boolean scored) throws IOException {
+        return compileQuery(searcher.rewrite(query), new Scoring(1, scored));
+    }
+
+    private Plan compileQuery(Query query, Scoring scoring) throws IOException {
+        boolean scored = scoring.needed();
+        float constantScore = scored ? scoring.boost() : 0;
+        return switch (query) {
+            case TermQuery term ->
+                compileTerms(List.of(term.getTerm()), scoring).getFirst();
+            case BoostQuery boosted ->
+                compileQuery(
+                        boosted.getQuery(), new Scoring(checkWeight(boosted.getBoost() * scoring.boost()), scored));
+            case BooleanQuery bool -> compileBoolean(bool, scoring);
+            case DisjunctionMaxQuery best ->
+                new DisjunctionPlan(
+                        compileQueries(best.getDisjuncts(), scoring), 1, best.getTieBreakerMultiplier(), scored);
+            case ConstantScoreQuery constant -> {
+                Plan filter = compileQuery(constant.getQuery(), Scoring.NONE);
+                yield scored ? new ConstantPlan(filter, constantScore) : filter;
+            }
+            case MatchAllDocsQuery _ -> new ConstantPlan(null, constantScore);
+            case MatchNoDocsQuery _ -> new DisjunctionPlan(List.of(), 1, 1, false);
+            case ColumnQuery column ->
+                new ColumnPlan(
+                        column.getCondition(),
+                        column.isIndexed() ? createLucenePlan(query, List.of(), Scoring.NONE) : null,
+                        constantScore);
+            case FunctionScoreQuery function -> compileFunctions(function, scoring);
+            case SynonymQuery synonyms when hasNoBoosts(synonyms) -> compileSynonyms(synonyms, scoring);
+            // An exact phrase occurs no more often than each of its terms.
+            case PhraseQuery phrase ->
+                createLucenePlan(
+                        query,
+                        compileTerms(List.of(phrase.getTerms()), phrase.getSlop() == 0 ? scoring : Scoring.NONE),
+                        scoring);
+            case MultiPhraseQuery phrase -> {
+                List<Plan> positions = new ArrayList<>();
+                for (Term[] terms : phrase.getTermArrays()) {
+                    positions.add(createDisjunction(compileTerms(List.of(terms), Scoring.NONE), 1, false));
+                }
+                yield createLucenePlan(query, positions, scoring);
+            }
+            case PointRangeQuery _, PointInSetQuery _, FieldExistsQuery _ ->
+                new ConstantPlan(createLucenePlan(query, List.of(), Scoring.NONE), constantScore);
+            default -> {
+                MultiTermQuery terms = unwrapMultiTermQuery(query);
+                yield terms == null
+                        ? createLucenePlan(query, List.of(), scoring)
+                        : new TermSetPlan(terms, constantScore);
+            }
+        };
+    }
+
+    private List<Plan> compileQueries(Collection<Query> queries, Scoring scoring) throws IOException {
+        List<Plan> plans = new ArrayList<>(queries.size());
+        for (Query query : queries) {
+            plans.add(compileQuery(query, scoring));
+        }
+        return plans;
+    }
+
+    /** If {@code terms} are scored, each has the sum of all their weights. */
+    private List<Plan> compileTerms(List<Term> terms, Scoring scoring) throws IOException {
+        double idfSum = 0;
+        for (int i = 0; i < terms.size() && scoring.needed(); i++) {
+            idfSum += searcher.computeIdf(terms.get(i));
+        }
+        List<Plan> plans = new ArrayList<>(terms.size());
+        for (Term term : terms) {
+            plans.add(
+                    scoring.needed()
+                            ? createScoredTerm(term, scoring.boost() * (float) idfSum)
+                            : new TermPlan(searcher.findTerm(term)));
+        }
+        return plans;
+    }
+
+    private TermPlan createScoredTerm(Term term, float weight) throws IOException {
+        return new TermPlan(searcher.findTerm(term), checkWeight(weight), searcher.getNormalization(term.field()));
+    }
+
+    private static float checkWeight(float weight) {
+        if (Float.isInfinite(weight)) {
+            throw new IllegalArgumentException("the product of the [boost] values is too large");
+        }
+        return weight;
+    }
+
+    private Plan compileSynonyms(SynonymQuery query, Scoring scoring) throws IOException {
+        if (!scoring.needed()) {
+            return createDisjunction(compileTerms(query.getTerms(), Scoring.NONE), 1, false);
+        }
+        float lowestIdf = Float.MAX_VALUE;
+        for (Term term : query.getTerms()) {
+            lowestIdf = Math.min(lowestIdf, searcher.computeIdf(term));
+        }
+        List<TermPlan> terms = new ArrayList<>();
+        for (Term term : query.getTerms()) {
+            terms.add(createScoredTerm(term, scoring.boost() * lowestIdf));
+        }
+        return new SynonymPlan(terms, scoring.boost() * lowestIdf);
+    }
+
+    private static boolean hasNoBoosts(SynonymQuery query) {
+        SynonymQuery.Builder unboosted = new SynonymQuery.Builder(query.getField());
+        query.getTerms().forEach(unboosted::addTerm);
+        return unboosted.build().equals(query);
+    }
+
+    private Plan compileBoolean(BooleanQuery query, Scoring scoring) throws IOException {
+        List<Plan> required = new ArrayList<>();
+        List<Query> optional = new ArrayList<>();
+        List<Plan> prohibited = new ArrayList<>();
+        for (BooleanClause clause : query.clauses()) {
+            switch (clause.occur()) {
+                case MUST -> required.add(compileQuery(clause.query(), scoring));
+                case FILTER -> required.add(compileQuery(clause.query(), scoring.dropScores()));
+                case SHOULD -> optional.add(clause.query());
+                case MUST_NOT -> prohibited.add(compileQuery(clause.query(), scoring.dropScores()));
+            }
+        }
+        int minClauseCount = Math.max(query.getMinimumNumberShouldMatch(), required.isEmpty() ? 1 : 0);
+        Plan addition = null;
+        if (minClauseCount > 0) {
+            required.add(createDisjunction(compileQueries(optional, scoring), minClauseCount, scoring.needed()));
+        } else if (scoring.needed() && !optional.isEmpty()) {
+            addition = createDisjunction(compileQueries(optional, scoring), 1, true);
+        }
+        return required.size() == 1 && addition == null && prohibited.isEmpty()
+                ? required.getFirst()
+                : new BooleanPlan(
+                        required, addition, prohibited.isEmpty() ? null : createDisjunction(prohibited, 1, false));
+    }
+
+    private static Plan createDisjunction(List<Plan> clauses, int minClauseCount, boolean scored) {
+        return clauses.size() == 1 && minClauseCount == 1
+                ? clauses.getFirst()
+                : new DisjunctionPlan(clauses, minClauseCount, 1, scored);
+    }
+
+    private Plan compileFunctions(FunctionScoreQuery query, Scoring scoring) throws IOException {
+        if (!scoring.needed() && !query.getFormula().hasMinScore()) {
+            return compileQuery(query.getQuery(), scoring);
+        }
+        List<@Nullable Plan> filters = new ArrayList<>();
+        for (FunctionScoreQuery.ScoreFunction function : query.getFunctions()) {
+            filters.add(function.filter() == null ? null : compileQuery(function.filter(), Scoring.NONE));
+        }
+        return new FunctionPlan(
+                query,
+                compileQuery(query.getQuery(), new Scoring(scoring.boost(), query.needsQueryScore())),
+                filters,
+                scoring.needed());
+    }
+
+    private Plan createLucenePlan(Query query, List<Plan> preconditions, Scoring scoring) {
+        return scoring.needed()
+                ? new LucenePlan(
+                        () -> searcher.createInterruptibleWeight(query, ScoreMode.COMPLETE, scoring.boost()),
+                        preconditions,
+                        Float.NaN)
+                : new LucenePlan(
+                        () -> searcher.createInterruptibleWeight(query, ScoreMode.COMPLETE_NO_SCORES, 1),
+                        preconditions,
+                        0);
+    }
+
+    /** Lucene rewrites such a query to a wrapper whose class is not public. Returns null for any other query. */
+    private @Nullable MultiTermQuery unwrapMultiTermQuery(Query query) throws IOException {
+        List<Query> leaves = new ArrayList<>(1);
+        query.visit(new QueryVisitor() {
+            @Override
+            public void consumeTerms(Query leaf, Term... terms) {
+                leaves.add(leaf);
+            }
+
+            @Override
+            public void consumeTermsMatching(Query leaf, String field, Supplier<ByteRunAutomaton> automaton) {
+                leaves.add(leaf);
+            }
+        });
+        return leaves.size() == 1
+                        && leaves.getFirst() instanceof MultiTermQuery terms
+                        && MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE
+                                .rewrite(searcher, terms)
+                                .equals(query)
+                ? terms
+                : null;
+    }
+}

@@ -1,0 +1,142 @@
+package dev.tidemark.index.search.execution;
+
+import dev.tidemark.index.search.cache.CachedPostings;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.PostingList;
+import dev.tidemark.index.search.cache.TermKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.TermState;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefIterator;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Any of a list or a range of terms, with a constant score. The most frequent terms stay separate clauses, so that a
+ * search reads only the postings that it needs. The others are gathered into one set.
+ */
+final class TermSetPlan extends Plan {
+    private static final int MAX_SEPARATE_TERM_COUNT = 16;
+    private static final int MAX_LOOKUP_COUNT = 4096;
+    private static final int TERMS_PER_DEADLINE_CHECK = 32;
+
+    private final MultiTermQuery query;
+
+    /** Empty unless the terms are a list that is short enough to be looked up one by one. */
+    private final List<BytesRef> terms = new ArrayList<>();
+
+    private final TermKey[] keys;
+
+    // The terms of the segment that was opened last.
+    private @Nullable CachedSegment currentSegment;
+    private final List<Supplier<Matcher>> clauses = new ArrayList<>();
+
+    TermSetPlan(MultiTermQuery query, float score) throws IOException {
+        super(score);
+        this.query = query;
+        if (query instanceof TermInSetQuery set && set.getTermsCount() <= MAX_LOOKUP_COUNT) {
+            BytesRefIterator iterator = set.getBytesRefIterator();
+            for (BytesRef term = iterator.next(); term != null; term = iterator.next()) {
+                terms.add(BytesRef.deepCopyOf(term));
+            }
+        }
+        keys = new TermKey[terms.size()];
+        Arrays.setAll(keys, i -> new TermKey(terms.get(i)));
+    }
+
+    @Override
+    OpeningOrder getOpeningOrder() {
+        return OpeningOrder.TERM_SET;
+    }
+
+    @Override
+    @Nullable
+    Matcher createMatcher(DocRange range, long leadCost, double minScore) throws IOException {
+        if (!range.segment().equals(currentSegment)) {
+            currentSegment = range.segment();
+            findTerms(currentSegment);
+        }
+        List<Matcher> matchers = new ArrayList<>(clauses.size());
+        for (Supplier<Matcher> clause : clauses) {
+            matchers.add(clause.get());
+        }
+        return DisjunctionMatcher.uniteMatchers(matchers);
+    }
+
+    private void findTerms(CachedSegment segment) throws IOException {
+        workspace.checkDeadline();
+        clauses.clear();
+        DocSetMatcher.Builder rareTerms = new DocSetMatcher.Builder(workspace, segment.getMaxDoc());
+        CachedPostings field = segment.findPostings(query.getField());
+        if (field != null && keys.length > 0) {
+            CachedPostings[] fields = new CachedPostings[keys.length];
+            Arrays.fill(fields, field);
+            for (PostingList postings : CachedPostings.findTerms(fields, keys)) {
+                if (postings != null && isSeparate(postings.getDocFreq(), segment)) {
+                    clauses.add(() -> new TermMatcher(workspace, postings, 0));
+                } else if (postings != null) {
+                    rareTerms.addPostings(postings);
+                }
+            }
+        } else {
+            findLuceneTerms(segment, field, rareTerms);
+        }
+        Matcher rareMatcher = rareTerms.buildMatcher();
+        if (rareMatcher != null) {
+            clauses.add(() -> rareMatcher);
+        }
+    }
+
+    private void findLuceneTerms(CachedSegment segment, @Nullable CachedPostings field, DocSetMatcher.Builder rareTerms)
+            throws IOException {
+        Terms dictionary = segment.getReader().terms(query.getField());
+        if (dictionary == null) {
+            return;
+        }
+        TermsEnum position = terms.isEmpty() ? query.getTermsEnum(dictionary) : dictionary.iterator();
+        PostingsEnum reused = null;
+        for (int i = 0; terms.isEmpty() ? position.next() != null : i < terms.size(); i++) {
+            if (i % TERMS_PER_DEADLINE_CHECK == 0) {
+                workspace.checkDeadline();
+            }
+            if (!terms.isEmpty() && !position.seekExact(terms.get(i))) {
+                continue;
+            }
+            if (!isSeparate(position.docFreq(), segment)) {
+                reused = position.postings(reused, PostingsEnum.NONE);
+                rareTerms.addIterator(reused);
+            } else if (field != null) {
+                PostingList postings = Objects.requireNonNull(field.findTerm(new TermKey(position.term())));
+                clauses.add(() -> new TermMatcher(workspace, postings, 0));
+            } else {
+                addLuceneClause(
+                        dictionary, BytesRef.deepCopyOf(position.term()), position.termState(), position.docFreq());
+            }
+        }
+    }
+
+    private void addLuceneClause(Terms dictionary, BytesRef term, TermState state, int docFreq) {
+        IOSupplier<DocIdSetIterator> opener = () -> {
+            TermsEnum position = dictionary.iterator();
+            position.seekExact(term, state);
+            return position.postings(null, PostingsEnum.NONE);
+        };
+        clauses.add(() -> new IteratorMatcher(workspace, docFreq, opener));
+    }
+
+    private boolean isSeparate(int docFreq, CachedSegment segment) {
+        boolean shortList = !terms.isEmpty() && terms.size() <= MAX_SEPARATE_TERM_COUNT;
+        return clauses.size() < MAX_SEPARATE_TERM_COUNT && docFreq > 8 + (shortList ? 0 : segment.getMaxDoc() / 256);
+    }
+}

@@ -1,0 +1,39 @@
+package dev.tidemark.index.search.execution;
+
+/**
+ * Sorts and deduplicates the doc ids of one window. A second level of bits marks the words that are not zero, so the
+ * cost follows the number of documents rather than the window's width. Not thread-safe.
+ */
+final class WindowBitSet {
+    static final int MAX_WIDTH = 1 << 18;
+
+    private final long[] words = new long[MAX_WIDTH >> 6];
+    private final long[] usedWords = new long[MAX_WIDTH >> 12];
+
+    void addDocuments(int[] docIds, int count, int windowStart) {
+        for (int i = 0; i < count; i++) {
+            int bit = docIds[i] - windowStart;
+            words[bit >> 6] |= 1L << bit;
+            usedWords[bit >> 12] |= 1L << (bit >> 6);
+        }
+    }
+
+    /** Moves the documents to {@code docIds}, ascending, and returns their number. */
+    int drainDocuments(int windowStart, int windowEnd, int[] docIds) {
+        int count = 0;
+        for (int group = 0; group <= (windowEnd - 1 - windowStart) >> 12; group++) {
+            long used = usedWords[group];
+            usedWords[group] = 0;
+            for (; used != 0; used &= used - 1) {
+                int index = (group << 6) + Long.numberOfTrailingZeros(used);
+                long word = words[index];
+                words[index] = 0;
+                do {
+                    docIds[count++] = windowStart + (index << 6) + Long.numberOfTrailingZeros(word);
+                    word &= word - 1;
+                } while (word != 0);
+            }
+        }
+        return count;
+    }
+}

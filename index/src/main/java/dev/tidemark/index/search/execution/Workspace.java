@@ -1,0 +1,81 @@
+package dev.tidemark.index.search.execution;
+
+import dev.tidemark.index.search.cache.ImpactTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * One thread's reusable arrays, which stay in its processor's cache, and the deadline of its current search.
+ */
+public final class Workspace {
+    /** The length of the arrays that hold one element per document of a batch. */
+    public static final int BATCH_SIZE = 2048;
+
+    private static final int CLAUSES_PER_DEADLINE_CHECK = 16;
+    private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
+
+    public final Pool<int[]> ints = new Pool<>(() -> new int[BATCH_SIZE]);
+    public final Pool<float[]> floats = new Pool<>(() -> new float[BATCH_SIZE]);
+    public final Pool<long[]> longs = new Pool<>(() -> new long[BATCH_SIZE]);
+    final Pool<double[]> doubles = new Pool<>(() -> new double[BATCH_SIZE]);
+    final Pool<WindowBitSet> bitSets = new Pool<>(WindowBitSet::new);
+    final ImpactTable impactTable = new ImpactTable();
+
+    private Runnable deadlineCheck = () -> {};
+    private int clauseCount;
+
+    private Workspace() {}
+
+    public static Workspace getCurrent() {
+        return CURRENT.get();
+    }
+
+    /** Grows to the depth of the deepest query. */
+    public static final class Pool<T> {
+        private final List<T> elements = new ArrayList<>();
+        private final Supplier<T> factory;
+        private int usedCount;
+
+        private Pool(Supplier<T> factory) {
+            this.factory = factory;
+        }
+
+        /** The content of an array is undefined. */
+        public T acquireElement() {
+            if (usedCount == elements.size()) {
+                elements.add(factory.get());
+            }
+            return elements.get(usedCount++);
+        }
+
+        /** Releases the element that was acquired last. */
+        public void releaseElement() {
+            usedCount--;
+        }
+    }
+
+    public void checkDeadline() {
+        deadlineCheck.run();
+    }
+
+    /** Precedes one clause's work on one batch, so that a query with many clauses also ends on time. */
+    void maybeCheckDeadline() {
+        if (++clauseCount % CLAUSES_PER_DEADLINE_CHECK == 0) {
+            deadlineCheck.run();
+        }
+    }
+
+    /** Also releases what a failed search has left acquired. {@code newDeadlineCheck} throws to end the search. */
+    public void startSearch(Runnable newDeadlineCheck) {
+        deadlineCheck = newDeadlineCheck;
+        ints.usedCount = 0;
+        floats.usedCount = 0;
+        longs.usedCount = 0;
+        doubles.usedCount = 0;
+        if (bitSets.usedCount > 0) {
+            bitSets.usedCount = 0;
+            bitSets.elements.clear();
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tidemark.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.index.ShardView;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.LiveSearcher;
+import dev.tidemark.index.search.cache.SegmentCache;
+import dev.tidemark.index.search.execution.BatchScorer;
+import dev.tidemark.index.search.execution.QueryPlanner;
+import dev.tidemark.index.search.execution.Workspace;
+import dev.tidemark.index.search.query.QueryParser;
+import dev.tidemark.index.search.sort.HitOrder;
+import dev.tidemark.index.search.sort.HitSelector;
+import dev.tidemark.index.search.sort.SortParser;
+import dev.tidemark.index.search.sort.TopHitsCollector;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares random searches with an execution that has no cache and no pruning: Lucene's scorers find every match, and all
+ * matches are sorted. The system property {@code seed} selects other documents and searches.
+ */
+class ExecutorEquivalenceTest {
+    private static final Schema SCHEMA = Schema.of(RandomShards.LAYOUT);
+    private static final int SMALL_CACHE_BYTES = 100_000;
+
+    private final Random random = new Random(Long.getLong("seed", 1));
+    private final RandomShards shards = new RandomShards(random);
+    private final RandomSearches searches = new RandomSearches(random);
+    private final SegmentCache disabledCache = createCache(0);
+    private final SegmentCache smallCache = createCache(SMALL_CACHE_BYTES);
+    private final SegmentCache largeCache = createCache(1 << 30);
+    private long nanoTime;
+    private long scoreCount;
+    private long roundedScoreCount;
+
+    ExecutorEquivalenceTest() throws IOException {}
+
+    @AfterEach
+    void closeShards() throws IOException {
+        shards.close();
+    }
+
+    @Test
+    void answersAsLuceneDoesUnderWritesDeletesAndMerges() throws IOException {
+        List<List<ShardView>> ticks = new ArrayList<>();
+        for (int tick = 0; tick < 25; tick++) {
+            shards.applyWrites(tick % 5 == 0 ? 3000 : random.nextInt(200));
+            if (tick % 7 == 6) {
+                shards.mergeShard(tick % 2, 2);
+            }
+            ticks.add(shards.openViews());
+            if (ticks.size() > 3) {
+                ticks.removeFirst().forEach(ShardView::close);
+            }
+            for (int i = 0; i < 40; i++) {
+                checkSearch(searches.pickElement(ticks).subList(0, Math.min(3, 1 + random.nextInt(5))));
+                assertThat(Math.max(smallCache.getUsedHeapBytes(), smallCache.getUsedNativeBytes()))
+                        .isLessThanOrEqualTo(SMALL_CACHE_BYTES);
+            }
+            nanoTime += Duration.ofSeconds(20).toNanos();
+        }
+        assertThat(roundedScoreCount).isLessThan(scoreCount / 1000);
+        assertThat(smallCache.getUsedNativeBytes()).isPositive().isLessThan(largeCache.getUsedNativeBytes());
+        ticks.forEach(views -> views.forEach(ShardView::close));
+        shards.closeWriters();
+        for (SegmentCache cache : List.of(smallCache, largeCache)) {
+            assertThat(cache.getUsedHeapBytes()).isZero();
+            assertThat(cache.getUsedNativeBytes()).isZero();
+        }
+    }
+
+    @Test
+    void answersAsLuceneDoesInSegmentsOfManyBatches() throws IOException {
+        shards.applyWrites(Integer.getInteger("writeCount", 50_000));
+        shards.mergeShard(0, 1);
+        shards.applyWrites(4000);
+        List<ShardView> views = shards.openViews();
+        for (int i = 0; i < Integer.getInteger("searchCount", 200); i++) {
+            checkSearch(views.subList(0, 1 + random.nextInt(3)));
+        }
+        views.forEach(ShardView::close);
+    }
+
+    private SegmentCache createCache(long maxBytes) {
+        return new SegmentCache(maxBytes, maxBytes, Runnable::run, () -> nanoTime);
+    }
+
+    private void checkSearch(List<ShardView> views) throws IOException {
+        String body = searches.createSearch();
+        SearchDefinition search = SearchDefinition.parseSearch(
+                Json.MAPPER.readTree(body.replace('\'', '"')), SCHEMA, RandomShards.LIMITS, 0);
+        HitOrder order = new SortParser(SCHEMA).parseOrder(search.sort(), search.searchAfter());
+        int docCount = views.stream()
+                .mapToInt(view -> view.getSearcher().getIndexReader().numDocs())
+                .sum();
+        TopHitsCollector allHits = new TopHitsCollector(order, docCount + 1, Long.MAX_VALUE, search.trackScores());
+        collectAllMatches(search, RandomShards.listSegments(views, disabledCache), allHits);
+        List<byte[]> expectedKeys = allHits.listCandidates().stream()
+                .limit(search.size() == 0 ? 0 : search.from() + search.size())
+                .map(candidate -> order.encodeKey(candidate.values()))
+                .toList();
+        ShardSearchResponse first = null;
+        for (SegmentCache cache : List.of(disabledCache, largeCache, smallCache)) {
+            ShardSearchResponse response = shards.executeSearch(body, views, cache);
+            assertThat(response.hitKeys()).as(body).containsExactlyElementsOf(expectedKeys);
+            assertThat(response.hitCount())
+                    .as(body)
+                    .isBetween(
+                            response.hitCountExact() ? allHits.getHitCount() : search.hitCountLimit() + 1,
+                            allHits.getHitCount());
+            assertThat((Object) response.maxScore())
+                    .as(body)
+                    .isEqualTo(search.size() == 0 ? Float.NaN : allHits.getMaxScore());
+            first = first == null ? response : first;
+            assertThat(response.hitJsons()).as(body).containsExactlyElementsOf(first.hitJsons());
+            assertThat(listBuckets(response)).as(body).isEqualTo(listBuckets(first));
+        }
+    }
+
+    private static List<String> listBuckets(ShardSearchResponse response) {
+        return response.aggregates().stream()
+                .flatMap(aggregate -> IntStream.range(0, aggregate.counts().length)
+                        .mapToObj(i ->
+                                aggregate.terms().getTerm(i) + "=" + aggregate.counts()[i]))
+                .sorted()
+                .toList();
+    }
+
+    private void collectAllMatches(SearchDefinition search, List<Segment> segments, TopHitsCollector hits)
+            throws IOException {
+        Query query = new QueryParser(SCHEMA, RandomShards.LIMITS.maxNestingDepth(), 0).parseQuery(search.query());
+        Workspace.getCurrent().startSearch(() -> {});
+        HitSelector selector = hits.createSelector(null);
+        for (int i = 0; i < segments.size(); i++) {
+            CachedSegment segment = segments.get(i).data();
+            LiveSearcher searcher =
+                    new LiveSearcher(segments.get(i).view().getSearcher(), segment.getShard(), () -> {});
+            Scorer expected = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE, 1)
+                    .scorer(segment.getLeaf());
+            BatchScorer actual =
+                    new QueryPlanner(searcher).createPlan(query, true).openScorer(segment);
+            HitSelector.SegmentSelector candidates = selector.openSegment(segment, i);
+            DocIdSetIterator matches = expected == null ? DocIdSetIterator.empty() : expected.iterator();
+            while (matches.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+                int[] docIds = {matches.docID()};
+                if (segment.retainLiveDocuments(docIds, 1) == 1) {
+                    float[] scores = new float[1];
+                    actual.computeScores(docIds, 1, 0, scores);
+                    checkScore(search, scores[0], expected.score());
+                    hits.addHitCount(1);
+                    candidates.addMatches(docIds, 1, scores, new long[1]);
+                }
+            }
+        }
+        selector.flushCandidates(
+                (segmentIndex, read) -> segments.get(segmentIndex).runRead(read));
+    }
+
+    /** Lucene groups a sum differently in a segment that lacks some clauses, which can change the last bit. */
+    private void checkScore(SearchDefinition search, float actual, float expected) {
+        scoreCount++;
+        roundedScoreCount += actual == expected ? 0 : 1;
+        if (!(Math.abs(actual - expected) <= 2 * Math.ulp(expected))) {
+            fail("expected the score %s, got %s, for %s", expected, actual, search.query());
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package dev.tidemark.index.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.index.ShardView;
+import dev.tidemark.index.memory.MemorySegment;
+import dev.tidemark.index.search.cache.CopyLeases;
+import dev.tidemark.index.search.cache.SegmentCache;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.IOUtils;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Three shards of random documents: one with sorted segments, one with unsorted ones, and an in-memory segment. */
+final class RandomShards implements AutoCloseable {
+    static final Layout LAYOUT = Layouts.parseLayout(Json.MAPPER.readTree("""
+            {"settings": {"number_of_shards": 3, "sort.field": "created", "sort.order": "desc", "analysis": {
+               "filter": {"synonyms": {"type": "synonym", "synonyms": ["ww1, wwww3, w7", "www2, absent"]}},
+               "analyzer": {"synonyms": {"tokenizer": "standard", "filter": ["synonyms"]}}}},
+             "mappings": {"properties": {"title": {"type": "text"}, "description": {"type": "text"},
+               "brand": {"type": "keyword"}, "tags": {"type": "keyword"}, "seller": {"type": "keyword"},
+               "price": {"type": "double"}, "sizes": {"type": "long"}, "created": {"type": "date"},
+               "location": {"type": "geo_point"}}}}"""), null, Settings.DEFAULTS);
+    static final SearchLimits LIMITS = SearchLimits.readLimits(Settings.DEFAULTS);
+
+    private final Random random;
+    private final RandomSearches values;
+    private final ThreadEventLoop loop = new ThreadEventLoop("random-shards");
+    private final List<IndexWriter> writers = new ArrayList<>();
+    private final MemorySegment memory = new MemorySegment(Schema.of(LAYOUT).getAnalyzer());
+    private int seqNo;
+
+    private record View(ShardId getShard, Layout getLayout, IndexSearcher getSearcher) implements ShardView {
+        @Override
+        public void close() {
+            try {
+                getSearcher.getIndexReader().close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    RandomShards(Random random) throws IOException {
+        this.random = random;
+        values = new RandomSearches(random);
+        Schema schema = Schema.of(LAYOUT);
+        for (int shard = 0; shard < 2; shard++) {
+            IndexWriterConfig config =
+                    new IndexWriterConfig(schema.getAnalyzer()).setMergeScheduler(new SerialMergeScheduler());
+            writers.add(new IndexWriter(
+                    new ByteBuffersDirectory(), shard == 0 ? config.setIndexSort(schema.getIndexSort()) : config));
+        }
+    }
+
+    void applyWrites(int writeCount) throws IOException {
+        int valueCount = random.nextInt(4) == 0 ? 2 : 1;
+        for (int i = 0; i < writeCount; i++) {
+            int id = random.nextInt(12_000 + 2 * seqNo);
+            IndexWriter writer = writers.get(id % 2);
+            if (random.nextInt(7) == 0) {
+                writer.deleteDocuments(StoredDocuments.createIdTerm("id" + id));
+                continue;
+            }
+            Put put = new Put(++seqNo, 1, "id" + id, 1, Json.MAPPER.writeValueAsBytes(createSource(valueCount)));
+            if (id % 11 == 0) {
+                memory.addDocument(Schema.of(LAYOUT).createDocument(put));
+            } else {
+                writer.updateDocument(
+                        StoredDocuments.createIdTerm(put.id()),
+                        Schema.of(LAYOUT).createDocument(put));
+            }
+        }
+    }
+
+    void addDocument(ObjectNode source) throws IOException {
+        seqNo++;
+        writers.getFirst()
+                .addDocument(Schema.of(LAYOUT)
+                        .createDocument(new Put(seqNo, 1, "added" + seqNo, 1, Json.MAPPER.writeValueAsBytes(source))));
+    }
+
+    private ObjectNode createSource(int valueCount) {
+        int created = 10_000 + random.nextInt(2000);
+        ObjectNode source = Json.MAPPER
+                .createObjectNode()
+                .put("title", values.createWords(1 + random.nextInt(random.nextInt(50) == 0 ? 200 : 8)))
+                .put("description", random.nextInt(5) == 0 ? null : values.createWords(1 + random.nextInt(20)))
+                .put("brand", random.nextInt(20) == 0 ? null : "b" + values.pickSkewed(40))
+                // The postings of a seller are clustered in a sorted segment.
+                .put("seller", "s" + (created / 40 + values.pickSkewed(300)) % 300)
+                .put("price", random.nextInt(20) == 0 ? null : (Double) (random.nextInt(-4, 400) / 4.0))
+                .put("created", created);
+        for (int value = 0; value < valueCount; value++) {
+            source.withArrayProperty("tags").add("t" + values.pickSkewed(9));
+            source.withArrayProperty("sizes").add(random.nextInt(20) - 10);
+            if (random.nextInt(30) > 0) {
+                source.withArrayProperty("location").add(values.createPoint());
+            }
+        }
+        return source;
+    }
+
+    void mergeShard(int shardNumber, int maxSegmentCount) throws IOException {
+        writers.get(shardNumber).forceMerge(maxSegmentCount);
+    }
+
+    List<ShardView> openViews() throws IOException {
+        List<ShardView> views = new ArrayList<>();
+        for (IndexWriter writer : writers) {
+            views.add(
+                    new View(new ShardId(1, 1, views.size()), LAYOUT, new IndexSearcher(DirectoryReader.open(writer))));
+        }
+        views.add(new View(new ShardId(1, 1, views.size()), LAYOUT, new IndexSearcher(memory.openReader())));
+        return views;
+    }
+
+    /** Merges the second shard into a new segment. */
+    ShardView openMergedView() throws IOException {
+        applyWrites(20);
+        mergeShard(1, 1);
+        return new View(new ShardId(1, 2, 0), LAYOUT, new IndexSearcher(DirectoryReader.open(writers.get(1))));
+    }
+
+    static List<Segment> listSegments(List<ShardView> views, SegmentCache cache) {
+        return Segment.listSegments(views, cache, (_, failure) -> {
+            throw new AssertionError(failure);
+        });
+    }
+
+    ShardSearchResponse executeSearch(String body, List<ShardView> views, SegmentCache cache) {
+        return executeSearch(body, views, cache, new SearchDeadline(loop, LIMITS.timeout()));
+    }
+
+    static ShardSearchResponse executeSearch(
+            String body, List<ShardView> views, SegmentCache cache, SearchDeadline deadline) {
+        ShardSearchRequest request = new ShardSearchRequest(
+                0, 0, "items", List.of(), body.replace('\'', '"').getBytes(UTF_8), 0, true);
+        try (FetchBudget budget = new FetchBudget(LIMITS, new Semaphore(1));
+                CopyLeases.Lease _ = cache.openLease()) {
+            return new NodeSearch(request, views, listSegments(views, cache), LIMITS, deadline, budget).executeSearch();
+        }
+    }
+
+    void closeWriters() throws IOException {
+        IOUtils.close(writers);
+    }
+
+    @Override
+    public void close() throws IOException {
+        closeWriters();
+        loop.close();
+    }
+}

@@ -1,0 +1,84 @@
+package dev.tidemark.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.index.ShardView;
+import dev.tidemark.index.search.cache.SegmentCache;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The clock is the search thread's CPU time, so that other processes do not affect the result. */
+class SearchDeadlineTest {
+    private static final Duration TIMEOUT = Duration.ofMillis(150);
+    private static final EventLoop CPU_CLOCK = (EventLoop) Proxy.newProxyInstance(
+            EventLoop.class.getClassLoader(),
+            new Class<?>[] {EventLoop.class},
+            (_, _, _) -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+    private static RandomShards shards;
+    private static List<ShardView> views;
+
+    @BeforeAll
+    static void createShards() throws IOException {
+        shards = new RandomShards(new Random(1));
+        shards.addDocument(Json.MAPPER.createObjectNode().put("title", "a ".repeat(200_000)));
+        shards.applyWrites(40_000);
+        views = shards.openViews();
+    }
+
+    @AfterAll
+    static void closeShards() throws IOException {
+        views.forEach(ShardView::close);
+        shards.close();
+    }
+
+    static List<Named<String>> listSlowQueries() {
+        RandomSearches values = new RandomSearches(new Random(1));
+        String phrase = "{'match_phrase': {'title': {'query': '" + "a ".repeat(500) + "', 'slop': %d}}}";
+        return List.of(
+                Named.of("a phrase in one long document", phrase.formatted(0)),
+                Named.of("a sloppy phrase", phrase.formatted(100)),
+                Named.of(
+                        "many circles",
+                        "{'bool': {'should': [%s]}}"
+                                .formatted(RandomSearches.joinTexts(
+                                        1000,
+                                        () -> "{'geo_distance': {'distance': '15000km', 'location': '%s'}}"
+                                                .formatted(values.createPoint())))),
+                Named.of(
+                        "many functions",
+                        "{'function_score': {'functions': [%s]}}"
+                                .formatted(RandomSearches.joinTexts(
+                                        1000,
+                                        () -> "{'gauss': {'location': {'scale': '9000km', 'origin': '%s'}}}"
+                                                .formatted(values.createPoint())))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSlowQueries")
+    void endsWithin100MillisecondsOfTheTimeout(String query) {
+        SegmentCache cache = new SegmentCache(0, 0, Runnable::run, () -> 0);
+        String body = "{'query': %s, 'track_total_hits': true}".formatted(query);
+        long elapsedNanos = 0;
+        // The first rounds load and compile the parser, which does not check the deadline.
+        for (int round = 0; round < 3; round++) {
+            long startNanos = CPU_CLOCK.getNanoTime();
+            assertThatThrownBy(() ->
+                            RandomShards.executeSearch(body, views, cache, new SearchDeadline(CPU_CLOCK, TIMEOUT)))
+                    .hasMessageContaining("exceeded its timeout");
+            elapsedNanos = CPU_CLOCK.getNanoTime() - startNanos;
+        }
+        assertThat(Duration.ofNanos(elapsedNanos)).isLessThan(TIMEOUT.plusMillis(100));
+    }
+}
