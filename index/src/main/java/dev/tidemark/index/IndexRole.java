@@ -7,10 +7,12 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
+import dev.tidemark.index.lucene.PageLoader;
 import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.KernelStatistics;
 import dev.tidemark.index.runtime.ReadQueue;
 import dev.tidemark.index.search.SearchSettings;
 import dev.tidemark.index.search.ShardSearchService;
@@ -55,6 +57,10 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         storage = new LuceneNodeStorage(directory, metrics, context.getHeapBudget());
         storage.setTaskRunner(scheduler);
         context.loop().schedulePeriodically(WRITER_VERIFICATION_INTERVAL, storage::expireVerifiedBlocks);
+        context.loop()
+                .schedulePeriodically(
+                        PageLoader.SAMPLING_INTERVAL,
+                        () -> PageLoader.observeDiskReads(KernelStatistics.readDiskReadBytes()));
         verificationIntervalNanos = context.settings()
                 .get(IndexSettings.BLOCK_VERIFICATION_INTERVAL)
                 .toNanos();
@@ -139,6 +145,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         int threadCount = context.settings().get(SearchSettings.THREAD_COUNT);
         ReadQueue.Limits limits = new ReadQueue.Limits(
                 threadCount > 0 ? threadCount : coreCount, context.settings().get(SearchSettings.QUEUE_SIZE));
-        return new CpuScheduler(context.loop(), coreCount, limits, context.metrics());
+        return new CpuScheduler(
+                context.loop(), coreCount, KernelStatistics.openSpareCpuCount(), limits, context.metrics());
     }
 }

@@ -3,6 +3,8 @@ package dev.tidemark.index.lucene;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.OptionalLong;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.MemorySegmentAccessInput;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It changes no result. Thread-safe: a race on {@code readPeriods} can only add or omit a load.
  */
-final class PageLoader {
+public final class PageLoader {
+    public static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
+
+    /** Loading costs a system call, so it stops after this many samples without a disk read. */
+    private static final int QUIET_SAMPLE_COUNT = 20;
+
+    private static volatile int quietSampleCount;
+    private static volatile long previousReadBytes;
+
     /** A period is 64 epochs: 0.64 s while searches arrive. A block that was read in the last two counts as cached. */
     private static final int PERIOD_SHIFT = 6;
 
@@ -32,11 +42,22 @@ final class PageLoader {
         readPeriods = new short[blockCount];
     }
 
+    /** Takes one sample of the bytes that this process has read from a disk. While they are unknown, blocks are loaded. */
+    public static void observeDiskReads(OptionalLong readBytes) {
+        boolean quiet = readBytes.equals(OptionalLong.of(previousReadBytes));
+        previousReadBytes = readBytes.orElse(0);
+        int nextCount = Math.min(quietSampleCount + 1, QUIET_SAMPLE_COUNT);
+        quietSampleCount = quiet ? nextCount : 0;
+    }
+
     /**
      * Precedes a read of the blocks from {@code startBlock} to {@code endBlock}, exclusive. Returns whether it loaded
      * them.
      */
     boolean loadBlocks(int startBlock, int endBlock, int epoch) {
+        if (quietSampleCount == QUIET_SAMPLE_COUNT) {
+            return false;
+        }
         short period = (short) ((epoch >>> PERIOD_SHIFT) + RECENT_PERIOD_COUNT);
         boolean cached = true;
         for (int block = startBlock; block < endBlock; block++) {

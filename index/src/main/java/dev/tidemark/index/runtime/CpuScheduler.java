@@ -23,6 +23,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     private static final ThreadLocal<@Nullable RunningTask> CURRENT_TASK = new ThreadLocal<>();
 
     private final int coreCount;
+    private final IntSupplier spareCpuCount;
     private final ReadQueue readQueue;
     private final Map<WorkClass, Counter> cpuCounters = new EnumMap<>(WorkClass.class);
 
@@ -62,7 +64,14 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     private final IndexExecutors backgroundPools;
     private volatile Set<ShardId> backgroundShards = Set.of();
 
-    public CpuScheduler(EventLoop loop, int coreCount, ReadQueue.Limits readLimits, MeterRegistry metrics) {
+    /** {@code spareCpuCount} is as {@link KernelStatistics#openSpareCpuCount}. */
+    public CpuScheduler(
+            EventLoop loop,
+            int coreCount,
+            IntSupplier spareCpuCount,
+            ReadQueue.Limits readLimits,
+            MeterRegistry metrics) {
+        this.spareCpuCount = spareCpuCount;
         this.coreCount = coreCount;
         for (WorkClass workClass : WorkClass.values()) {
             cpuCounters.put(
@@ -233,25 +242,28 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         }
 
         /**
-         * Sleeps if tasks of a higher priority need every core. Otherwise it yields to whatever the kernel has queued
-         * on this core, such as a network thread. Returns the quantum that keeps the task at its minimum share, which
-         * falls once there are more yielding tasks than cores.
+         * Sleeps if tasks of a higher priority need every core of this node, or if they and all other threads leave the
+         * machine no spare CPU. Otherwise it yields to whatever the kernel has queued on this core. Returns the quantum
+         * that keeps the task at its minimum share, which falls once there are more yielding tasks than cores.
          */
         @SuppressWarnings("ThreadPriorityCheck")
         private long awaitQuantum() {
+            int runnableCount = 0;
             int precedingCount = 0;
             int yieldingCount = 0;
             boolean newer = true;
             for (RunningTask task : runningTasks) {
                 newer &= !task.equals(this);
                 boolean runnable = task.isRunnable();
+                runnableCount += runnable ? 1 : 0;
                 int order = task.workClass.compareTo(workClass);
                 precedingCount += runnable && (order < 0 || (order == 0 && newer)) ? 1 : 0;
                 yieldingCount += task.workClass.isYielding() && (runnable || task.waiting) ? 1 : 0;
             }
             long waitRatio = (long) MAX_WAIT_RATIO * Math.max(yieldingCount, coreCount) / coreCount;
             long startNanos = System.nanoTime();
-            if (precedingCount >= coreCount) {
+            int followingCount = runnableCount - precedingCount - 1;
+            if (precedingCount >= coreCount || spareCpuCount.getAsInt() < -followingCount) {
                 waiting = true;
                 LockSupport.parkNanos(waitRatio * QUANTUM_NANOS);
                 waiting = false;

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.document.Field;
@@ -130,6 +131,12 @@ class BlockChecksumsTest {
         try (Directory files = new FileNamingDirectory(path);
                 IndexInput input = files.openInput("blocks", IOContext.DEFAULT)) {
             PageLoader loader = new PageLoader(input, 12, 100);
+            for (int i = 0; i <= 20; i++) {
+                PageLoader.observeDiskReads(OptionalLong.of(4096));
+            }
+            boolean loadsWithoutDiskReads = loader.loadBlocks(90, 91, 0);
+            PageLoader.observeDiskReads(OptionalLong.of(8192));
+            assertThat(loadsWithoutDiskReads).isFalse();
             assertThat(loader.loadBlocks(98, 100, 0)).isTrue();
             assertThat(loader.loadBlocks(99, 100, 64)).isFalse();
             assertThat(loader.loadBlocks(98, 100, 128)).isTrue();

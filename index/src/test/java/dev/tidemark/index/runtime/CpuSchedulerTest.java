@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -23,7 +24,9 @@ class CpuSchedulerTest {
 
     private final ThreadEventLoop loop = new ThreadEventLoop("cpu-scheduler-test");
     private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
-    private final CpuScheduler scheduler = new CpuScheduler(loop, 1, new ReadQueue.Limits(1, 100), metrics);
+    private final AtomicInteger spareCpuCount = new AtomicInteger();
+    private final CpuScheduler scheduler =
+            new CpuScheduler(loop, 1, spareCpuCount::get, new ReadQueue.Limits(1, 100), metrics);
     private final CompletableFuture<Boolean> readsReleased = new CompletableFuture<>();
     private volatile boolean stopped;
 
@@ -83,6 +86,15 @@ class CpuSchedulerTest {
         waitUntil(() -> getCpuSeconds("apply") > 0.3 && getCpuSeconds("background") > startSeconds + 0.01);
         assertThat(getCpuSeconds("background") - startSeconds)
                 .isLessThan((double) (System.nanoTime() - startNanos) / 1e9 / 4);
+    }
+
+    @Test
+    void backgroundWorkSleepsWhileOtherProcessesSaturateTheMachine() {
+        spareCpuCount.set(-1);
+        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
+        waitUntil(building::isSleeping);
+        building.pollProgress();
+        waitUntil(building::pollProgress);
     }
 
     private double getCpuSeconds(String workClass) {
