@@ -33,10 +33,15 @@ final class AnalysisChain extends Analyzer {
     private final Supplier<Tokenizer> tokenizerFactory;
     private final List<Filter<TokenStream>> tokenFilters;
 
+    /** The token filters that also apply to a keyword, a prefix or a fuzzy term, which must stay one token. */
+    private final List<Filter<TokenStream>> normalizingFilters;
+
     AnalysisChain(
             List<Filter<Reader>> characterFilters,
             Supplier<Tokenizer> tokenizerFactory,
-            List<Filter<TokenStream>> tokenFilters) {
+            List<Filter<TokenStream>> tokenFilters,
+            List<Filter<TokenStream>> normalizingFilters) {
+        this.normalizingFilters = List.copyOf(normalizingFilters);
         this.characterFilters = List.copyOf(characterFilters);
         this.tokenizerFactory = tokenizerFactory;
         this.tokenFilters = List.copyOf(tokenFilters);
@@ -69,13 +74,17 @@ final class AnalysisChain extends Analyzer {
     @Override
     protected TokenStreamComponents createComponents(String fieldName) {
         Tokenizer tokenizer = tokenizerFactory.get();
-        return new TokenStreamComponents(tokenizer, normalize(fieldName, tokenizer));
+        return new TokenStreamComponents(tokenizer, applyFilters(tokenFilters, tokenizer));
     }
 
     @Override
     protected TokenStream normalize(String fieldName, TokenStream input) {
+        return applyFilters(normalizingFilters, input);
+    }
+
+    private static TokenStream applyFilters(List<Filter<TokenStream>> filters, TokenStream input) {
         TokenStream output = input;
-        for (Filter<TokenStream> filter : tokenFilters) {
+        for (Filter<TokenStream> filter : filters) {
             output = filter.operator().apply(output);
         }
         return output;

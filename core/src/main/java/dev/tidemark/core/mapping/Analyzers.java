@@ -26,6 +26,7 @@ import org.apache.lucene.analysis.core.SimpleAnalyzer;
 import org.apache.lucene.analysis.core.StopAnalyzer;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
 import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The analyzers and normalizers of one index: the built-in ones and those of its {@code analysis}. Thread-safe. */
 public final class Analyzers {
     private static final String ERROR_TYPE = "illegal_argument_exception";
+    private static final List<Filter<TokenStream>> LOWERCASE = List.of(new Filter<>(LowerCaseFilter::new));
     private static final Set<String> NORMALIZER_FILTERS =
             Set.of("lowercase", "uppercase", "asciifolding", "trim", "elision", "pattern_replace");
 
@@ -65,9 +67,7 @@ public final class Analyzers {
         reader.listProperties("filter")
                 .forEach(entry -> createChain(List.of(), AnalysisComponents.Source.KEYWORD, List.of(entry.getKey())));
         reader.listProperties("analyzer").forEach(entry -> getAnalyzer(entry.getKey()));
-        normalizers.put(
-                "lowercase",
-                new AnalysisChain(List.of(), KeywordTokenizer::new, List.of(new Filter<>(LowerCaseFilter::new))));
+        normalizers.put("lowercase", new AnalysisChain(List.of(), KeywordTokenizer::new, LOWERCASE, LOWERCASE));
         reader.listProperties("normalizer")
                 .forEach(entry -> normalizers.put(
                         entry.getKey(), createComponent("normalizer", entry.getKey(), this::createNormalizer)));
@@ -197,7 +197,8 @@ public final class Analyzers {
                                 new Filter<>(EnglishPossessiveFilter::new),
                                 new Filter<>(LowerCaseFilter::new),
                                 new Filter<>(input -> new StopFilter(input, stopWords)),
-                                new Filter<>(Languages.createStemmer("porter2"))));
+                                new Filter<>(Languages.createStemmer("porter2"))),
+                        LOWERCASE);
             }
             case "stop" -> new StopAnalyzer(AnalysisComponents.getStopWords(definition, "_english_", false));
             default -> {
@@ -221,12 +222,15 @@ public final class Analyzers {
         for (String name : filterNames) {
             JsonNode filter = analysis.path("filter").path(name);
             String type = filter.path("type").asString(name);
-            if (!(NORMALIZER_FILTERS.contains(type) || FactoryFilters.NORMALIZING_TYPES.contains(type))
-                    || filter.has("preserve_original")) {
+            if (!isNormalizingFilter(type) || filter.has("preserve_original")) {
                 throw definition.createError("cannot use the filter [" + name + "], which may not yield one token");
             }
         }
         return createChain(definition.listStrings("char_filter"), AnalysisComponents.Source.KEYWORD, filterNames);
+    }
+
+    private static boolean isNormalizingFilter(String type) {
+        return NORMALIZER_FILTERS.contains(type) || FactoryFilters.NORMALIZING_TYPES.contains(type);
     }
 
     private Analyzer createChain(
@@ -235,15 +239,23 @@ public final class Analyzers {
                 .map(name -> createComponent("char_filter", name, AnalysisComponents::createCharacterFilter))
                 .toList();
         List<Filter<TokenStream>> filters = new ArrayList<>();
+        List<Filter<TokenStream>> normalizingFilters = new ArrayList<>();
         filters.add(new Filter<>(UnaryOperator.identity(), tokenizer.maxExpansion()));
         for (String name : filterNames) {
-            try (Analyzer precedingChain = new AnalysisChain(characterFilters, tokenizer.factory(), filters)) {
+            try (Analyzer precedingChain =
+                    new AnalysisChain(characterFilters, tokenizer.factory(), filters, List.of())) {
                 filters.add(createComponent(
                         "filter",
                         name,
                         definition -> AnalysisComponents.createTokenFilter(definition, precedingChain, synonyms)));
+                String type = getDefinition("filter", name).path("type").asString();
+                if (isNormalizingFilter(type)) {
+                    // With preserve_original, folding would yield two tokens.
+                    normalizingFilters.add(
+                            type.equals("asciifolding") ? new Filter<>(ASCIIFoldingFilter::new) : filters.getLast());
+                }
             }
         }
-        return new AnalysisChain(characterFilters, tokenizer.factory(), filters);
+        return new AnalysisChain(characterFilters, tokenizer.factory(), filters, normalizingFilters);
     }
 }

@@ -102,8 +102,8 @@ final class CalendarFormat implements DateFormat.Alternative {
     }
 
     @Override
-    public String formatMillis(long millis) {
-        return printer.format(Instant.ofEpochMilli(millis).atZone(ZoneOffset.UTC));
+    public String formatMillis(long millis, ZoneId zone) {
+        return printer.format(Instant.ofEpochMilli(millis).atZone(zone));
     }
 
     @Override

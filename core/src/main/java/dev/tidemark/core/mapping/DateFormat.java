@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Layout;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -23,7 +24,7 @@ public final class DateFormat {
         @Nullable
         Long parseMillis(String text, boolean roundUp, ZoneId defaultZone);
 
-        String formatMillis(long millis);
+        String formatMillis(long millis, ZoneId zone);
 
         /** Throws {@link IllegalArgumentException} if parsing would lose the value of a pattern letter. */
         default void checkPattern() {}
@@ -75,14 +76,18 @@ public final class DateFormat {
     }
 
     public String formatMillis(long millis) {
-        return alternatives.getFirst().formatMillis(millis);
+        return formatMillis(millis, ZoneOffset.UTC);
+    }
+
+    public String formatMillis(long millis, ZoneId zone) {
+        return alternatives.getFirst().formatMillis(millis, zone);
     }
 
     private record Epoch(int millisExponent) implements Alternative {
         private static final Pattern EPOCH_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
 
         @Override
-        public String formatMillis(long millis) {
+        public String formatMillis(long millis, ZoneId zone) {
             return BigDecimal.valueOf(millis, millisExponent)
                     .stripTrailingZeros()
                     .toPlainString();

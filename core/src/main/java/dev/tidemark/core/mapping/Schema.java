@@ -90,6 +90,18 @@ public final class Schema {
         return document;
     }
 
+    /** Returns the values of the mapped fields of a stored source; none if the document is stored unindexed. */
+    public List<IndexableField> listFieldValues(String id, byte[] source) {
+        List<IndexableField> values = new ArrayList<>();
+        try {
+            checkTokenCount(id, source);
+            SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, values::add);
+            return values;
+        } catch (ApiException _) {
+            return List.of();
+        }
+    }
+
     /** Returns the analyzer for an {@code IndexWriter}. It is shared, so the caller does not close it. */
     public Analyzer getAnalyzer() {
         return analyzer;

@@ -66,6 +66,18 @@ class AnalysisTest {
     }
 
     @Test
+    void normalizesWithOnlyTheFiltersThatKeepOneToken() {
+        Schema schema = createSchema(
+                "'filter': {'f': {'type': 'asciifolding', 'preserve_original': true}}",
+                "'tokenizer': 'standard', 'filter': ['lowercase', 'f', 'stop', 'ngram']");
+        assertThat(schema.getAnalyzers()
+                        .getAnalyzer("default")
+                        .normalize("t", "Thé")
+                        .utf8ToString())
+                .isEqualTo("the");
+    }
+
+    @Test
     void splitsGramsAtCharactersOfOtherClasses() throws IOException {
         assertThat(analyzeText(
                         createSchema(

@@ -86,7 +86,7 @@ class ReadFailuresTest {
     void namesTheLimitOrFeatureThatARequestViolates() {
         assertError("{'query': {'term': {'unmapped': 1}}}", 400, "[unmapped]");
         assertError("{'query': {'wildcard': {}}}", 400, "[wildcard]");
-        assertError("{'highlight': {}}", 400, "[highlight]");
+        assertError("{'rescore': {}}", 400, "[rescore]");
         assertError("{'from': 9999, 'size': 2}", 400, "limits.max_result_window");
         assertError("{'query': {'match': {'t': '" + "a b ".repeat(600) + "'}}}", 400, "limits.max_clause_count");
         assertError(

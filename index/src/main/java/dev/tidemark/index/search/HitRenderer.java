@@ -26,13 +26,16 @@ final class HitRenderer implements AutoCloseable {
         documents = new StoredDocuments[segments.size()];
     }
 
-    byte[] renderHit(Candidate hit) {
+    byte[] renderHit(Candidate hit, SearchDeadline deadline) {
         long seqNo = order.getSeqNo(hit.values());
         StoredDocuments.Content content = ShardReadException.readShard(
                 segments.get(hit.segmentIndex()).view().getShard(), () -> readContent(hit, seqNo));
         return output.writeNextObject(_ -> {
             JsonGenerator generator = output.getGenerator();
-            generator.writeStringProperty("_index", indexName).writeStringProperty("_id", content.id());
+            generator.writeStringProperty("_index", indexName);
+            if (fields.id()) {
+                generator.writeStringProperty("_id", content.id());
+            }
             if (fields.version()) {
                 generator.writeNumberProperty("_version", content.version());
             }
@@ -45,6 +48,9 @@ final class HitRenderer implements AutoCloseable {
                 generator.writeNumberProperty("_score", hit.score());
             }
             fields.source().writeSource(content.source(), output);
+            if (fields.details() != null) {
+                fields.details().writeDetails(content, generator, deadline::throwIfExpired);
+            }
             order.writeSortValues(hit.values(), generator);
         });
     }

@@ -171,7 +171,7 @@ final class NodeSearch {
             for (Candidate candidate : candidates) {
                 byte[] json = OMITTED_HIT;
                 if (hits.size() >= firstRendered && hits.size() < renderedEnd) {
-                    json = renderer.renderHit(candidate);
+                    json = renderer.renderHit(candidate, deadline);
                     fetchBudget.addBytes(json.length);
                     deadline.throwIfExpired();
                 }

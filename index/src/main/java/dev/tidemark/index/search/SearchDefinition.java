@@ -1,11 +1,13 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.config.Units;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.search.aggregation.Aggregation;
 import dev.tidemark.index.search.aggregation.AggregationParser;
+import dev.tidemark.index.search.fetch.HitDetails;
 import dev.tidemark.index.search.query.QueryParser;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +37,12 @@ public record SearchDefinition(
     private static final int MAX_UNCHECKED_BODY_BYTES = 8 << 10;
 
     /** The optional properties of each hit. */
-    public record HitFields(SourceFilter source, boolean version, boolean seqNo) {}
+    public record HitFields(
+            SourceFilter source,
+            boolean id,
+            boolean version,
+            boolean seqNo,
+            @Nullable HitDetails details) {}
 
     public static SearchDefinition parseSearch(JsonNode body, Schema schema, SearchLimits limits, long nowMillis) {
         JsonObjectReader reader = new JsonObjectReader(body, "search", "parsing_exception");
@@ -43,7 +50,7 @@ public record SearchDefinition(
         SearchDefinition search;
         try {
             search = new SearchDefinition(
-                    reader.findNode("query"),
+                    readQuery(reader),
                     reader.findNode("post_filter"),
                     reader.getInt("from", 0, 0, Integer.MAX_VALUE),
                     reader.getInt("size", 10, 0, Integer.MAX_VALUE),
@@ -51,10 +58,13 @@ public record SearchDefinition(
                     reader.findNode("search_after"),
                     parseHitCountLimit(reader),
                     reader.getBoolean("track_scores", false),
-                    new HitFields(
-                            SourceFilter.parseFilter(reader, SourceFilter.ALL),
-                            reader.getBoolean("version", false),
-                            reader.getBoolean("seq_no_primary_term", false)),
+                    parseHitFields(
+                            reader,
+                            HitDetails.parseDetails(
+                                    reader,
+                                    schema,
+                                    query -> new QueryParser(schema, limits.maxNestingDepth(), nowMillis)
+                                            .parseQuery(query))),
                     new AggregationParser(schema, limits.maxNestingDepth(), nowMillis).parseAggregations(reader, 0),
                     timeout.equals("-1") ? limits.timeout() : Units.parseDuration(timeout));
         } catch (IllegalArgumentException e) {
@@ -81,6 +91,40 @@ public record SearchDefinition(
             parser.parseQuery(query);
             parser.parseQuery(postFilter);
         }
+    }
+
+    /** A {@code min_score} applies to the hits and to the aggregations, so it becomes part of the query. */
+    private static @Nullable JsonNode readQuery(JsonObjectReader reader) {
+        JsonNode query = reader.findNode("query");
+        JsonNode minScore = reader.findNode("min_score");
+        return minScore == null
+                ? query
+                : Json.MAPPER
+                        .createObjectNode()
+                        .set(
+                                "function_score",
+                                Json.MAPPER
+                                        .createObjectNode()
+                                        .set("query", query)
+                                        .set("min_score", minScore));
+    }
+
+    /** No mapped field is stored, so {@code stored_fields} only removes the source or the id. */
+    private static HitFields parseHitFields(JsonObjectReader reader, @Nullable HitDetails details) {
+        List<String> storedFields = reader.listStrings("stored_fields");
+        boolean storesSource = reader.findNode("stored_fields") == null || storedFields.contains("_source");
+        SourceFilter source = SourceFilter.parseFilter(
+                reader, storesSource ? SourceFilter.ALL : new SourceFilter(false, List.of(), List.of()));
+        boolean none = storedFields.contains("_none_");
+        if (none && (source.enabled() || storedFields.size() > 1)) {
+            throw new IllegalArgumentException("[stored_fields] of [_none_] excludes other fields and [_source]");
+        }
+        return new HitFields(
+                source,
+                !none,
+                reader.getBoolean("version", false),
+                reader.getBoolean("seq_no_primary_term", false),
+                details);
     }
 
     private static long parseHitCountLimit(JsonObjectReader reader) {

@@ -4,7 +4,7 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed aggregation. Index nodes collect and export partial results; a gateway reduces them. Immutable. */
-public abstract sealed class Aggregation permits MetricAggregation, BucketAggregation {
+public abstract sealed class Aggregation permits MetricAggregation, CountAggregation, BucketAggregation {
     final String name;
 
     Aggregation(String name) {

@@ -8,11 +8,13 @@ import dev.tidemark.core.mapping.KeywordMapping;
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.query.DateMath;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.BytesRef;
 import tools.jackson.databind.JsonNode;
 
 /** Parses the aggregations of one search. Invalid input causes {@link ApiException} or IllegalArgumentException. */
@@ -84,19 +86,23 @@ public final class AggregationParser {
                 }
                 yield new SingleBucketAggregation(name, null, children);
             }
-            case "range" -> new RangeAggregation(name, parameters, parseNumericValues(parameters), children);
+            case "range" -> new RangeAggregation(name, type, parameters, parseNumericValues(parameters), children);
+            case "date_range" -> new RangeAggregation(name, type, parameters, parseDateValues(parameters), children);
+            case "date_histogram" ->
+                new DateHistogramAggregation(name, parameters, parseDateValues(parameters), children);
+            case "value_count" -> parseCount(name, parameters, 0);
+            case "cardinality" -> parseCount(name, parameters, CountAggregation.readSampleSize(parameters));
             case "histogram" -> new HistogramAggregation(name, parameters, parseNumericValues(parameters), children);
-            case "stats", "min", "max", "avg", "sum" -> {
-                if (!children.isEmpty()) {
-                    throw new ApiException(
-                            400,
-                            "aggregation_initialization_exception",
-                            "aggregation [" + name + "] of type [" + type + "] cannot have sub-aggregations");
-                }
-                yield new MetricAggregation(name, type, parseNumericValues(parameters));
-            }
+            case "stats", "min", "max", "avg", "sum" ->
+                new MetricAggregation(name, type, parseNumericValues(parameters));
             default -> throw definition.createError("has the unsupported aggregation type [" + type + "]");
         };
+        if (!children.isEmpty() && !(aggregation instanceof BucketAggregation)) {
+            throw new ApiException(
+                    400,
+                    "aggregation_initialization_exception",
+                    "aggregation [" + name + "] of type [" + type + "] cannot have sub-aggregations");
+        }
         parameters.rejectUnreadKeys();
         return aggregation;
     }
@@ -110,6 +116,43 @@ public final class AggregationParser {
                 field == null ? ABSENT_FIELD : field.getName(),
                 keyword ? null : parseNumericValues(parameters),
                 children);
+    }
+
+    private Aggregation parseCount(String name, JsonObjectReader parameters, int sampleSize) {
+        if (parameters.getString("field").equals(StoredDocuments.ID_FIELD)) {
+            // Each live document has one sequence number of its own.
+            return new CountAggregation(name, StoredDocuments.SEQ_NO_FIELD, false, null, sampleSize);
+        }
+        FieldMapping field = schema.resolveField(parameters.getString("field"));
+        if (field == null || (field instanceof KeywordMapping && field.hasDocValues())) {
+            String missing = parameters.findString("missing");
+            return new CountAggregation(
+                    name,
+                    field == null ? ABSENT_FIELD : field.getName(),
+                    true,
+                    missing == null ? null : CountAggregation.hashTerm(new BytesRef(missing)),
+                    sampleSize);
+        }
+        NumericValues values = parseNumericValues(parameters);
+        return new CountAggregation(name, values.fieldName(), false, values.missingValue(), sampleSize);
+    }
+
+    private NumericValues parseDateValues(JsonObjectReader parameters) {
+        NumericValues values = parseNumericValues(parameters);
+        if (values.type() != NumericType.DATE && !values.fieldName().equals(ABSENT_FIELD)) {
+            throw new IllegalArgumentException("field [" + values.fieldName() + "] is not of type [date]");
+        }
+        String format = parameters.findString("format");
+        DateMath dateMath = new DateMath(
+                format == null ? values.dateMath().format() : DateFormat.parseFormat(format),
+                DateMath.readZone(parameters),
+                nowMillis);
+        String missing = parameters.findString("missing");
+        return new NumericValues(
+                values.fieldName(),
+                NumericType.DATE,
+                dateMath,
+                missing == null ? null : dateMath.evaluateMillis(missing, false));
     }
 
     private NumericValues parseNumericValues(JsonObjectReader parameters) {

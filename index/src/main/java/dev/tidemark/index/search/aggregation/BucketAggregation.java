@@ -10,7 +10,12 @@ import tools.jackson.core.JsonGenerator;
 
 /** An aggregation that groups documents by key, with sub-aggregations in each group. */
 abstract sealed class BucketAggregation extends Aggregation
-        permits TermsAggregation, RangeAggregation, HistogramAggregation, FiltersAggregation, SingleBucketAggregation {
+        permits TermsAggregation,
+                RangeAggregation,
+                HistogramAggregation,
+                DateHistogramAggregation,
+                FiltersAggregation,
+                SingleBucketAggregation {
     final List<Aggregation> children;
 
     /** Finds the buckets of one segment's documents. */

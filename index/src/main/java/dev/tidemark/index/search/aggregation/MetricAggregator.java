@@ -27,16 +27,7 @@ final class MetricAggregator implements Aggregator {
         }
         blockParents = parents;
         growArrays(parents, count);
-        if (reader.isSingleValued()) {
-            reader.readBlock(docIds, count, values);
-        } else {
-            for (int row = 0; row < count; row++) {
-                int valueCount = reader.readDocument(docIds[row]);
-                for (int i = 0; i < valueCount; i++) {
-                    values.addValue(row, reader.values[i]);
-                }
-            }
-        }
+        reader.readAllValues(docIds, count, values);
         values.flushValues();
     }
 

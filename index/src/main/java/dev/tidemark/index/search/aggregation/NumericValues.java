@@ -64,7 +64,7 @@ record NumericValues(
 
     String formatValue(double value) {
         return switch (type) {
-            case DATE -> dateMath.format().formatMillis((long) value);
+            case DATE -> dateMath.format().formatMillis((long) value, dateMath.zone());
             case BOOLEAN -> Boolean.toString(value != 0);
             default -> Double.toString(value);
         };

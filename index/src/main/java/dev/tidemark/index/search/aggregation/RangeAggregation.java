@@ -14,13 +14,16 @@ final class RangeAggregation extends BucketAggregation {
 
     record Range(String key, double from, double to) {}
 
+    private final String type;
     private final NumericValues input;
     private final List<Range> ranges = new ArrayList<>();
     private final boolean keyed;
 
-    RangeAggregation(String name, JsonObjectReader parameters, NumericValues input, List<Aggregation> children) {
+    RangeAggregation(
+            String name, String type, JsonObjectReader parameters, NumericValues input, List<Aggregation> children) {
         super(name, children);
         this.input = input;
+        this.type = type;
         keyed = parameters.getBoolean("keyed", false);
         for (JsonNode json : parameters.listNodes("ranges")) {
             JsonObjectReader range = new JsonObjectReader(json, "ranges", "x_content_parse_exception");
@@ -42,7 +45,7 @@ final class RangeAggregation extends BucketAggregation {
 
     @Override
     String getTypeName() {
-        return "range";
+        return type;
     }
 
     @Override

@@ -61,6 +61,20 @@ final class ValueReader {
         }
     }
 
+    /** As {@link #readBlock}, for any number of values in a document. */
+    void readAllValues(int[] docIds, int count, RowBlock output) throws IOException {
+        if (singleValued) {
+            readBlock(docIds, count, output);
+            return;
+        }
+        for (int row = 0; row < count; row++) {
+            int valueCount = readDocument(docIds[row]);
+            for (int i = 0; i < valueCount; i++) {
+                output.addValue(row, values[i]);
+            }
+        }
+    }
+
     /** Reads a document's values into {@link #values}, ascending, and returns their number. */
     int readDocument(int docId) throws IOException {
         int valueCount;

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 
 /**
  * The terms of one position of a {@code cross_fields} query. All are scored with the highest of their document
@@ -15,6 +17,11 @@ import org.apache.lucene.search.Query;
  */
 record CrossFieldTerms(List<Term> terms, List<Float> boosts, float tieBreaker)
         implements ShardDependentQuery.Expansion {
+    @Override
+    public Stream<Query> streamUnexpandedQueries() {
+        return terms.stream().map(TermQuery::new);
+    }
+
     @Override
     public Query expandQuery(IndexSearcher searcher) throws IOException {
         List<TermWeights> presentTerms = new ArrayList<>();

@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.DateFormat;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
@@ -14,6 +15,14 @@ import java.util.regex.Pattern;
 /** Evaluates the dates of a query, such as {@code now-1d/d} and {@code 2026-01-31||+1M}. */
 public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
     private static final Pattern OPERATION = Pattern.compile("(?:/|([+-])(\\d{0,9}))([yMwdhHms])");
+
+    public static ZoneId readZone(JsonObjectReader parameters) {
+        try {
+            return ZoneId.of(parameters.getString("time_zone", "Z"));
+        } catch (DateTimeException e) {
+            throw ApiException.illegalArgument("invalid [time_zone]: " + e.getMessage());
+        }
+    }
 
     /** Returns the first millisecond that {@code text} denotes, or the last one if {@code roundUp} is set. */
     public long evaluateMillis(String text, boolean roundUp) {

@@ -138,6 +138,9 @@ record FieldGroup(
                 ? paths.clauses().stream().map(BooleanClause::query).toList()
                 : List.of(tokens)) {
             phrases.add(Phrase.fromQuery(path));
+            if (lastIsPrefix) {
+                boosts.forEach((_, _) -> phrases.getLast().terms().getLast().forEach(budget::addAutomatonTerm));
+            }
             budget.addTerms(
                     boosts.size() * (phrases.getLast().countTerms() + (lastIsPrefix ? options.maxExpansions : 0)));
         }

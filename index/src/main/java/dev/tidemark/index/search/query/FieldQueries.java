@@ -1,6 +1,5 @@
 package dev.tidemark.index.search.query;
 
-import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.DateFormat;
 import dev.tidemark.core.mapping.FieldMapping;
@@ -11,7 +10,6 @@ import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.core.mapping.TextMapping;
 import java.math.RoundingMode;
-import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -133,12 +131,7 @@ final class FieldQueries {
         Bound lower = parseBound(parameters, "from", "include_lower", "gt", "gte");
         Bound upper = parseBound(parameters, "to", "include_upper", "lt", "lte");
         String format = parameters.findString("format");
-        ZoneId zone;
-        try {
-            zone = ZoneId.of(parameters.getString("time_zone", "Z"));
-        } catch (DateTimeException e) {
-            throw ApiException.illegalArgument("invalid [time_zone]: " + e.getMessage());
-        }
+        ZoneId zone = DateMath.readZone(parameters);
         if (field == null) {
             return NO_MATCH;
         }

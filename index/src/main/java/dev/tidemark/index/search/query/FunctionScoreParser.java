@@ -35,9 +35,14 @@ record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Fu
         body.getNode("negative_boost");
         return new FunctionScoreQuery(
                 clauseParser.apply(body.getNode("positive")),
-                List.of(new ScoreFunction(
-                        clauseParser.apply(body.getNode("negative")), readWeight(body, "negative_boost", 1), null)),
-                ScoreFormula.createProduct(Float.NEGATIVE_INFINITY));
+                List.of(
+                        new ScoreFunction(
+                                clauseParser.apply(body.getNode("negative")),
+                                readWeight(body, "negative_boost", 1),
+                                null),
+                        // Unlike the boost of a function_score, this one multiplies the result.
+                        new ScoreFunction(null, readWeight(body, "boost", 1), null)),
+                ScoreFormula.PRODUCT);
     }
 
     Query parseFunctionScore(JsonObjectReader body) {
@@ -62,6 +67,7 @@ record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Fu
             functions.add(onlyFunction);
         }
         ScoreFormula.FunctionMode mode = readEnum(body, "score_mode", ScoreFormula.FunctionMode.values());
+        ScoreFormula.BoostMode boostMode = readEnum(body, "boost_mode", ScoreFormula.BoostMode.values());
         JsonNode query = body.findNode("query");
         return new FunctionScoreQuery(
                 query == null ? MatchAllDocsQuery.INSTANCE : clauseParser.apply(query),
@@ -71,7 +77,7 @@ record FunctionScoreParser(Schema schema, long nowMillis, QueryBudget budget, Fu
                         functions.size() == 1 && functions.getFirst().filter() == null
                                 ? ScoreFormula.FunctionMode.FIRST
                                 : mode,
-                        readEnum(body, "boost_mode", ScoreFormula.BoostMode.values()),
+                        functions.isEmpty() ? ScoreFormula.BoostMode.MULTIPLY : boostMode,
                         readWeight(body, "max_boost", Float.MAX_VALUE),
                         (float) body.getDouble("min_score", Double.NEGATIVE_INFINITY)));
     }

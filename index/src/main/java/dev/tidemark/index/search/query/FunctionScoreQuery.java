@@ -31,10 +31,6 @@ public final class FunctionScoreQuery extends Query {
         this.formula = formula;
     }
 
-    public static Query applyMinScore(Query query, float minScore) {
-        return minScore > 0 ? new FunctionScoreQuery(query, List.of(), ScoreFormula.createProduct(minScore)) : query;
-    }
-
     public Query getQuery() {
         return query;
     }

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
@@ -65,6 +67,12 @@ record Fuzziness(int oneEditLength, int twoEditLength, int prefixLength, int max
 
     /** Scores the most similar terms with the highest of their frequencies, so that a rare misspelling does not win. */
     record FuzzyTerm(Term term, int editCount, Fuzziness options) implements ShardDependentQuery.Expansion {
+        @Override
+        public Stream<Query> streamUnexpandedQueries() {
+            return Stream.of(new FuzzyQuery(
+                    term, editCount, options.prefixLength(), options.maxExpansions(), options.transpositions()));
+        }
+
         @Override
         public Query expandQuery(IndexSearcher searcher) throws IOException {
             List<TermWeights> expansions = new ArrayList<>();

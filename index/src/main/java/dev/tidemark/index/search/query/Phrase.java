@@ -9,15 +9,18 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.queries.spans.SpanMultiTermQueryWrapper;
 import org.apache.lucene.queries.spans.SpanNearQuery;
 import org.apache.lucene.queries.spans.SpanOrQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermQuery;
@@ -58,7 +61,7 @@ record Phrase(List<List<BytesRef>> terms, List<Integer> positions) {
         }
         if (slop == 0 && !phrases.isEmpty()) {
             return new SpanOrQuery(phrases.stream()
-                    .map(phrase -> phrase.createSpanQuery(fieldName))
+                    .map(phrase -> phrase.createSpanQuery(fieldName, 0, false))
                     .toArray(SpanQuery[]::new));
         }
         BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
@@ -83,18 +86,27 @@ record Phrase(List<List<BytesRef>> terms, List<Integer> positions) {
         return builder.build();
     }
 
-    private SpanQuery createSpanQuery(String fieldName) {
-        SpanNearQuery.Builder builder = SpanNearQuery.newOrderedNearQuery(fieldName);
+    private SpanQuery createSpanQuery(String fieldName, int slop, boolean lastIsPrefix) {
+        SpanNearQuery.Builder builder = new SpanNearQuery.Builder(fieldName, slop == 0);
+        // An unordered span query takes no gaps, so they add to its slop.
+        builder.setSlop(
+                slop == 0
+                        ? 0
+                        : (int) Math.min(
+                                Integer.MAX_VALUE,
+                                slop + 1L + positions.getLast() - positions.getFirst() - terms.size()));
         for (int i = 0; i < terms.size(); i++) {
+            boolean isPrefix = lastIsPrefix && i == terms.size() - 1;
             SpanQuery[] alternatives = terms.get(i).stream()
-                    .map(term -> new SpanTermQuery(new Term(fieldName, term)))
+                    .map(bytes -> new Term(fieldName, bytes))
+                    .map(term -> isPrefix ? createPrefixSpan(term) : new SpanTermQuery(term))
                     .toArray(SpanQuery[]::new);
             SpanQuery clause = alternatives.length == 1 ? alternatives[0] : new SpanOrQuery(alternatives);
             if (terms.size() == 1) {
                 return clause;
             }
             int gap = i == 0 ? 0 : positions.get(i) - positions.get(i - 1) - 1;
-            if (gap > 0) {
+            if (gap > 0 && slop == 0) {
                 builder.addGap(gap);
             }
             builder.addClause(clause);
@@ -102,9 +114,21 @@ record Phrase(List<List<BytesRef>> terms, List<Integer> positions) {
         return builder.build();
     }
 
+    private static SpanQuery createPrefixSpan(Term prefix) {
+        SpanMultiTermQueryWrapper<PrefixQuery> span = new SpanMultiTermQueryWrapper<>(new PrefixQuery(prefix));
+        span.setRewriteMethod(
+                new SpanMultiTermQueryWrapper.TopTermsSpanBooleanQueryRewrite(FuzzyQuery.defaultMaxExpansions));
+        return span;
+    }
+
     /** Phrases whose last terms are prefixes. */
     record Prefixes(List<Phrase> phrases, String fieldName, int slop, int maxExpansions)
             implements ShardDependentQuery.Expansion {
+        @Override
+        public Stream<Query> streamUnexpandedQueries() {
+            return phrases.stream().map(phrase -> phrase.createSpanQuery(fieldName, slop, true));
+        }
+
         @Override
         public Query expandQuery(IndexSearcher searcher) throws IOException {
             List<Phrase> completedPhrases = new ArrayList<>();

@@ -88,7 +88,11 @@ public final class QueryParser {
             case "geo_distance" -> finishQuery(parseGeoDistance(body), body);
             case "multi_match" -> finishQuery(new TextQueries(schema, fieldQueries, body).parseMultiMatch(), body);
             case "function_score" -> finishQuery(createFunctionParser(depth).parseFunctionScore(body), body);
-            case "boosting" -> finishQuery(createFunctionParser(depth).parseBoosting(body), body);
+            case "boosting" -> {
+                Query boosting = createFunctionParser(depth).parseBoosting(body);
+                body.rejectUnreadKeys();
+                yield boosting;
+            }
             case "geo_bounding_box" -> {
                 body.getChoice("type", "memory", "indexed");
                 yield finishQuery(

@@ -28,9 +28,8 @@ public record ScoreFormula(FunctionMode functionMode, BoostMode boostMode, float
         MIN
     }
 
-    static ScoreFormula createProduct(float minScore) {
-        return new ScoreFormula(FunctionMode.MULTIPLY, BoostMode.MULTIPLY, Float.MAX_VALUE, minScore);
-    }
+    static final ScoreFormula PRODUCT =
+            new ScoreFormula(FunctionMode.MULTIPLY, BoostMode.MULTIPLY, Float.MAX_VALUE, Float.NEGATIVE_INFINITY);
 
     public boolean hasMinScore() {
         return minScore > Float.NEGATIVE_INFINITY;

@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.query;
 
 import java.io.IOException;
+import java.util.stream.Stream;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
@@ -13,6 +14,9 @@ public final class ShardDependentQuery extends Query {
     /** Implemented by records, which supply the query's equality. */
     interface Expansion {
         Query expandQuery(IndexSearcher searcher) throws IOException;
+
+        /** Returns queries that together match whatever an expansion could, for highlighting. */
+        Stream<Query> streamUnexpandedQueries();
     }
 
     ShardDependentQuery(Expansion expansion) {

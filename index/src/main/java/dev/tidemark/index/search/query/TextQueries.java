@@ -6,7 +6,6 @@ import dev.tidemark.core.mapping.GeoPointMapping;
 import dev.tidemark.core.mapping.KeywordMapping;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.TextMapping;
-import dev.tidemark.index.search.SourceFilter;
 import dev.tidemark.index.search.query.MatchOptions.Mode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -119,21 +118,13 @@ final class TextQueries {
             patternBoosts.put(parts[0], boost);
         }
         Map<FieldMapping, Float> boosts = new LinkedHashMap<>();
-        patternBoosts.forEach((pattern, boost) ->
-                listFields(pattern).forEach(field -> boosts.merge(field, boost, (first, second) -> first * second)));
+        patternBoosts.forEach((pattern, boost) -> FieldPatterns.listFields(schema, pattern, TextQueries::acceptsText)
+                .forEach(field -> boosts.merge(field, boost, (first, second) -> first * second)));
         return boosts;
     }
 
-    private List<FieldMapping> listFields(String pattern) {
-        if (!pattern.contains("*")) {
-            FieldMapping field = schema.resolveField(pattern);
-            return field == null ? List.of() : List.of(field);
-        }
-        return schema.getFields().stream()
-                .filter(field -> (field.isIndexed() || field.hasDocValues())
-                        && !(field instanceof GeoPointMapping)
-                        && SourceFilter.matchesWildcard(pattern, field.getName()))
-                .toList();
+    private static boolean acceptsText(FieldMapping field) {
+        return (field.isIndexed() || field.hasDocValues()) && !(field instanceof GeoPointMapping);
     }
 
     private Query parseText(Map<FieldMapping, Float> boosts) {

@@ -78,7 +78,7 @@ public final class SortParser {
                 : options.getChoice("order", "asc", "desc").equals("desc");
         SortColumn column = switch (name) {
             case "_score" -> new SortColumn.Score(descending);
-            case "_doc", StoredDocuments.SEQ_NO_FIELD -> new SortColumn.SeqNo(descending);
+            case "_doc", "_shard_doc", StoredDocuments.SEQ_NO_FIELD -> new SortColumn.SeqNo(descending);
             case StoredDocuments.ID_FIELD -> new TermColumn(name, false, descending, false, TermColumn.MISSING_HIGHEST);
             case "_geo_distance" -> parseDistanceColumn(options, descending);
             default -> parseFieldColumn(name, options, descending);

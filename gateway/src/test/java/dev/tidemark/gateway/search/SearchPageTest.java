@@ -1,0 +1,117 @@
+package dev.tidemark.gateway.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.io.IOException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The options and aggregations that shape a page of results. */
+class SearchPageTest {
+    private static final String PROPERTIES =
+            "'title': {'type': 'text', 'analyzer': 'english'}, 'brand': {'type': 'keyword'}, 'price': {'type': 'long'}, 'created': {'type': 'date'}";
+    private static SmallIndex index;
+
+    @BeforeAll
+    static void createIndex() throws IOException {
+        index = new SmallIndex(
+                "'number_of_shards': 3",
+                PROPERTIES,
+                "{'title': 'Warm. Wool coats <new>. A coat of wool.', 'brand': 'a', 'price': 10, 'created': '2020-03-28T23:30Z'}",
+                "{'title': 'Wool hat', 'brand': 'a', 'price': 20, 'created': '2020-03-30T22:30Z'}",
+                "{'title': 'Wood table', 'brand': 'b', 'price': [30, 5]}",
+                "{'title': 'Lamp', 'price': 20}",
+                "{'title': 'Lamp', 'price': 50}");
+        index.fixture.nodeCount = 2;
+    }
+
+    @AfterAll
+    static void closeIndex() {
+        index.close();
+    }
+
+    private static void assertResult(String body, String pointer, String expected) {
+        assertThat(index.executeSearch(body).at(pointer)).isEqualTo(SearchFixture.parseJson(expected));
+    }
+
+    @Test
+    void highlightsOnlyTheWordsThatMatch() {
+        String search =
+                "{'query': %s, 'sort': 'price', 'highlight': {'encoder': 'html', 'fields': {'title': {'fragment_size': 20}}}}";
+        String pointer = "/hits/hits/0/highlight/title";
+        assertResult(
+                search.formatted("{'match_phrase_prefix': {'title': 'wool co'}}"),
+                pointer,
+                "['<em>Wool</em> <em>coats</em> &lt;new&gt;.']");
+        assertResult(
+                search.formatted("{'fuzzy': {'title': 'caot'}}"),
+                pointer,
+                "['Wool <em>coats</em> &lt;new&gt;.', 'A <em>coat</em> of wool.']");
+        index.assertRefused(
+                "{'query': {'match': {'title': 'coat'}}, 'highlight': {'fields': {'title': {}}, 'post_tags': '', 'pre_tags': '"
+                        + "x".repeat(3 << 20) + "'}}",
+                "characters");
+    }
+
+    @Test
+    void returnsDocValuesInsteadOfTheSource() {
+        assertResult(
+                "{'query': {'ids': {'values': 1}}, 'stored_fields': [], 'docvalue_fields': ['br*', {'field': 'created', 'format': 'yyyy'}]}",
+                "/hits/hits/0",
+                "{'_index': 'items', '_id': '1', '_score': 1.0, 'fields': {'brand': ['a'], 'created': ['2020']}}");
+    }
+
+    @Test
+    void appliesTheMinimumScoreToAggregations() {
+        assertResult("""
+                {'query': {'bool': {'should': [{'match_all': {}}, {'term': {'brand': 'a'}}]}}, 'min_score': 2,
+                 'aggs': {'n': {'value_count': {'field': '_id'}}}}""", "/aggregations/n/value", "2");
+    }
+
+    @Test
+    void countsValuesAndDistinctValues() {
+        assertResult("""
+                {'aggs': {'a': {'value_count': {'field': 'price'}}, 'b': {'cardinality': {'field': 'price'}},
+                          'c': {'cardinality': {'field': 'brand', 'missing': 'b'}}}}""", "/aggregations", "{'a': {'value': 6}, 'b': {'value': 5}, 'c': {'value': 2}}");
+    }
+
+    @Test
+    void estimatesLargeCardinalitiesIndependentlyOfTheNodes() throws IOException {
+        String[] sources = IntStream.range(0, 30_000)
+                .mapToObj(i -> "{'brand': 'b" + i / 2 + "'}")
+                .toArray(String[]::new);
+        try (SmallIndex large = new SmallIndex("'number_of_shards': 3", PROPERTIES, sources)) {
+            IntFunction<Long> count = threshold -> large.executeSearch(
+                            "{'aggs': {'a': {'cardinality': {'field': 'brand', 'precision_threshold': " + threshold
+                                    + "}}}}")
+                    .at("/aggregations/a/value")
+                    .asLong();
+            long estimate = count.apply(100);
+            large.fixture.nodeCount = 3;
+            assertThat(estimate).isCloseTo(15_000, withinPercentage(5)).isEqualTo(count.apply(100));
+            assertThat(count.apply(15_000)).isEqualTo(15_000);
+        }
+    }
+
+    @Test
+    void groupsDatesByLocalDayAcrossAClockChange() {
+        assertResult(
+                "{'aggs': {'a': {'date_histogram': {'field': 'created', 'calendar_interval': 'day', 'time_zone': 'Europe/Berlin'}}}}",
+                "/aggregations/a/buckets",
+                """
+                [{'key_as_string': '2020-03-29T00:00:00.000+01:00', 'key': 1585436400000, 'doc_count': 1},
+                 {'key_as_string': '2020-03-30T00:00:00.000+02:00', 'key': 1585519200000, 'doc_count': 0},
+                 {'key_as_string': '2020-03-31T00:00:00.000+02:00', 'key': 1585605600000, 'doc_count': 1}]""");
+        assertResult(
+                "{'aggs': {'a': {'date_range': {'field': 'created', 'time_zone': '+01:00', 'ranges': [{'from': '2020-03-29'}]}}}}",
+                "/aggregations/a/buckets/0/doc_count",
+                "2");
+        index.assertRefused(
+                "{'aggs': {'a': {'date_histogram': {'field': 'created', 'fixed_interval': '1ms'}}}}",
+                "search.max_buckets");
+    }
+}

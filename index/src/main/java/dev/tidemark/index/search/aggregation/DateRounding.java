@@ -1,0 +1,125 @@
+package dev.tidemark.index.search.aggregation;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.config.Units;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The buckets of a {@code date_histogram}, which start at multiples of an interval in local time.
+ *
+ * @param monthCount the months of a bucket, or 0 if its local duration is fixed
+ * @param intervalMillis the local duration of a bucket; approximate for months
+ * @param originMillis a local time at which a bucket of fixed duration starts
+ * @param offsetMillis shifts all buckets
+ */
+record DateRounding(int monthCount, long intervalMillis, long originMillis, long offsetMillis, ZoneRules rules) {
+    private static final long DAY_MILLIS = 86_400_000;
+    private static final long FIRST_MONDAY_MILLIS = 4 * DAY_MILLIS;
+
+    /** Keeps the arithmetic far from overflow, and the years within the range of {@link LocalDate}. */
+    private static final long MAX_MILLIS = 1L << 60;
+
+    static DateRounding parseRounding(JsonObjectReader parameters, ZoneId zone) {
+        List<String> keys = Stream.of("calendar_interval", "fixed_interval", "interval")
+                .filter(key -> parameters.findNode(key) != null)
+                .toList();
+        if (keys.size() != 1) {
+            throw new IllegalArgumentException("[date_histogram] needs either [calendar_interval] or [fixed_interval]");
+        }
+        String interval = parameters.getString(keys.getFirst());
+        String calendarUnit = keys.contains("fixed_interval") ? "" : interval;
+        int monthCount = switch (calendarUnit) {
+            case "year", "1y" -> 12;
+            case "quarter", "1q" -> 3;
+            case "month", "1M" -> 1;
+            default -> 0;
+        };
+        long intervalMillis = switch (calendarUnit) {
+            case "year", "1y", "quarter", "1q", "month", "1M" -> monthCount * 30L * DAY_MILLIS;
+            case "week", "1w" -> 7 * DAY_MILLIS;
+            case "day", "1d" -> DAY_MILLIS;
+            case "hour", "1h" -> 3_600_000;
+            case "minute", "1m" -> 60_000;
+            case "second", "1s" -> 1000;
+            default ->
+                keys.contains("calendar_interval")
+                        ? 0
+                        : Units.parseDuration(interval).toMillis();
+        };
+        if (intervalMillis == 0) {
+            throw new IllegalArgumentException("invalid [" + keys.getFirst() + "] value [" + interval + "]");
+        }
+        return new DateRounding(
+                monthCount,
+                intervalMillis,
+                calendarUnit.matches("week|1w") ? FIRST_MONDAY_MILLIS : 0,
+                parseOffset(parameters.getString("offset", "0")),
+                zone.getRules());
+    }
+
+    private static long parseOffset(String text) {
+        if (text.matches("-?\\d{1,15}")) {
+            return Long.parseLong(text);
+        }
+        long millis = Units.parseDuration(text.replaceFirst("^[-+]", "")).toMillis();
+        return text.startsWith("-") ? -millis : millis;
+    }
+
+    /** Returns the start of the bucket that contains {@code millis}. */
+    long roundDown(long millis) {
+        if (millis < -MAX_MILLIS || millis > MAX_MILLIS) {
+            throw ApiException.illegalArgument("[date_histogram] cannot round the date [" + millis + "]");
+        }
+        return roundInZone(millis - offsetMillis) + offsetMillis;
+    }
+
+    DateRounding removeOffset() {
+        return new DateRounding(monthCount, intervalMillis, originMillis, 0, rules);
+    }
+
+    long findNextStart(long start) {
+        long probe = start;
+        while (roundDown(probe) <= start) {
+            probe += (intervalMillis + 1) / 2;
+        }
+        return roundDown(probe);
+    }
+
+    private long roundInZone(long millis) {
+        long zoneMillis = getZoneMillis(millis);
+        long localStart = roundLocalTime(millis + zoneMillis);
+        if (rules.isFixedOffset()
+                || (intervalMillis < DAY_MILLIS && getZoneMillis(localStart - zoneMillis) == zoneMillis)) {
+            return localStart - zoneMillis;
+        }
+        // The clocks may have skipped that local time, repeated it, or changed since.
+        LocalDateTime local = LocalDateTime.ofEpochSecond(Math.floorDiv(localStart, 1000), 0, ZoneOffset.UTC);
+        ZoneOffsetTransition transition = rules.getTransition(local);
+        return transition != null && transition.isGap()
+                ? transition.getInstant().toEpochMilli()
+                : localStart - 1000L * rules.getOffset(local).getTotalSeconds();
+    }
+
+    private long getZoneMillis(long millis) {
+        return 1000L * rules.getOffset(Instant.ofEpochMilli(millis)).getTotalSeconds();
+    }
+
+    private long roundLocalTime(long millis) {
+        if (monthCount == 0) {
+            return millis - Math.floorMod(millis - originMillis, intervalMillis);
+        }
+        LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(millis, DAY_MILLIS));
+        return LocalDate.of(date.getYear(), date.getMonthValue() - (date.getMonthValue() - 1) % monthCount, 1)
+                        .toEpochDay()
+                * DAY_MILLIS;
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tidemark.index.search.fetch;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.DateFormat;
+import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.KeywordMapping;
+import dev.tidemark.core.mapping.NumericMapping;
+import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.index.search.query.FieldPatterns;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.IndexableField;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The {@code docvalue_fields} parameter: the values by which a hit is sorted and aggregated. Immutable. */
+final class DocValueFields {
+    private static final int MAX_FIELD_COUNT = 100;
+
+    /** A field that is requested in several formats has its values once in each. Only dates use the format. */
+    private final Map<FieldMapping, List<DateFormat>> formatsByField = new LinkedHashMap<>();
+
+    DocValueFields(List<JsonNode> elements, Schema schema) {
+        int fieldCount = 0;
+        for (JsonNode element : elements) {
+            JsonObjectReader reader = new JsonObjectReader(
+                    element.isObject()
+                            ? element
+                            : Json.MAPPER.createObjectNode().set("field", element),
+                    "docvalue_fields",
+                    "x_content_parse_exception");
+            String format = reader.findString("format");
+            List<FieldMapping> fields = FieldPatterns.listFields(schema, reader.getString("field"), _ -> true);
+            reader.rejectUnreadKeys();
+            fieldCount += Math.max(1, fields.size());
+            if (fieldCount > MAX_FIELD_COUNT) {
+                throw new IllegalArgumentException(
+                        "[docvalue_fields] selects more than " + MAX_FIELD_COUNT + " fields");
+            }
+            fields.forEach(field -> formatsByField
+                    .computeIfAbsent(field, _ -> new ArrayList<>())
+                    .add(resolveFormat(field, format)));
+        }
+    }
+
+    private static DateFormat resolveFormat(FieldMapping field, @Nullable String format) {
+        if (!field.hasDocValues()) {
+            throw new IllegalArgumentException("field [" + field.getName() + "] has no doc values");
+        }
+        if (field instanceof NumericMapping date && date.getType() == NumericType.DATE) {
+            return format == null ? date.getDateFormat() : DateFormat.parseFormat(format);
+        }
+        if (format != null) {
+            throw new IllegalArgumentException(
+                    "[format] of [docvalue_fields] needs a date field, got [" + field.getName() + "]");
+        }
+        return DateFormat.DEFAULT;
+    }
+
+    ObjectNode renderFields(List<IndexableField> document) {
+        ObjectNode result = Json.MAPPER.createObjectNode();
+        formatsByField.forEach((field, formats) -> formats.forEach(format -> {
+            Stream<IndexableField> values = document.stream()
+                    .filter(value -> value.name().equals(field.getName())
+                            && value.fieldType().docValuesType() != DocValuesType.NONE);
+            if (field instanceof KeywordMapping) {
+                values.map(IndexableField::binaryValue)
+                        .distinct()
+                        .sorted()
+                        .forEach(term ->
+                                result.withArrayProperty(field.getName()).add(term.utf8ToString()));
+            } else {
+                values.mapToLong(value -> value.numericValue().longValue())
+                        .sorted()
+                        .forEach(encoded ->
+                                addNumber(result.withArrayProperty(field.getName()), field, format, encoded));
+            }
+        }));
+        return result;
+    }
+
+    private static void addNumber(ArrayNode values, FieldMapping field, DateFormat format, long encoded) {
+        if (!(field instanceof NumericMapping numeric)) {
+            values.add(GeoEncodingUtils.decodeLatitude((int) (encoded >>> 32)) + ", "
+                    + GeoEncodingUtils.decodeLongitude((int) encoded));
+            return;
+        }
+        switch (numeric.getType()) {
+            case DATE -> values.add(format.formatMillis(encoded));
+            case BOOLEAN -> values.add(encoded != 0);
+            case DOUBLE, FLOAT -> values.add(numeric.getType().decodeDouble(encoded));
+            default -> values.add(encoded);
+        }
+    }
+}

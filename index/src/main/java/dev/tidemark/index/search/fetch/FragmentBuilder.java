@@ -1,0 +1,145 @@
+package dev.tidemark.index.search.fetch;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.KeywordMapping;
+import dev.tidemark.core.mapping.Schema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
+import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
+import org.apache.lucene.search.uhighlight.OffsetsEnum;
+import org.apache.lucene.search.uhighlight.Passage;
+import org.apache.lucene.search.uhighlight.PassageScorer;
+import org.apache.lucene.search.uhighlight.UHComponents;
+import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
+
+/** Highlights one field. Lucene finds the matches in the analyzed values and scores the passages. Not thread-safe. */
+final class FragmentBuilder {
+    private static final String VALUE_SEPARATOR = String.valueOf(PassageBoundaries.SEPARATOR);
+    private static final Comparator<Passage> BY_OFFSET = Comparator.comparingInt(Passage::getStartOffset);
+    private static final Comparator<Passage> BY_SCORE = Comparator.comparingDouble(Passage::getScore);
+
+    private final HighlightOptions options;
+    private final boolean wholeValues;
+    private final FieldOffsetStrategy matchFinder;
+
+    /** Bounds the time and the output of one hit's highlighting. */
+    static final class Budget {
+        private static final int MAX_CHARACTER_COUNT = 4 << 20;
+
+        private final Runnable deadlineCheck;
+        private long characterCount;
+
+        Budget(Runnable deadlineCheck) {
+            this.deadlineCheck = deadlineCheck;
+        }
+
+        String countText(String text) {
+            characterCount += text.length();
+            if (characterCount > MAX_CHARACTER_COUNT) {
+                throw ApiException.illegalArgument(
+                        "the [highlight] of one hit has more than " + MAX_CHARACTER_COUNT + " characters");
+            }
+            return text;
+        }
+    }
+
+    /** Exposes the part of Lucene's highlighter that finds matches. */
+    private static final class StrategyFactory extends UnifiedHighlighter {
+        StrategyFactory(UnifiedHighlighter.Builder builder) {
+            super(builder);
+        }
+
+        FieldOffsetStrategy createStrategy(String fieldName, Query query) {
+            UHComponents components = getHighlightComponents(fieldName, query, extractTerms(query));
+            return getOffsetStrategy(getOptimizedOffsetSource(components), components);
+        }
+    }
+
+    FragmentBuilder(Schema schema, FieldMapping field, Query query, HighlightOptions options) {
+        this.options = options;
+        wholeValues = options.fragmentCount() == 0 || field instanceof KeywordMapping;
+        matchFinder = new StrategyFactory(UnifiedHighlighter.builderWithoutSearcher(schema.getAnalyzer())
+                        // Without it, each word of a phrase is tagged by itself.
+                        .withWeightMatches(false)
+                        .withFieldMatcher(name -> options.requireFieldMatch()
+                                ? name.equals(field.getName())
+                                : schema.findMapping(name) != null))
+                .createStrategy(field.getName(), query);
+    }
+
+    List<String> buildFragments(List<String> values, Budget budget) {
+        String text = String.join(VALUE_SEPARATOR, values);
+        if (text.isEmpty()) {
+            return List.of();
+        }
+        budget.deadlineCheck.run();
+        PassageBoundaries boundaries = new PassageBoundaries(text, wholeValues, options.fragmentSize());
+        List<Passage> passages = findPassages(text, boundaries, budget);
+        if (passages.isEmpty() && options.noMatchSize() > 0) {
+            return List.of(formatPassage(text, boundaries.createLeadingPassage(options.noMatchSize()), budget));
+        }
+        PassageScorer scorer = new PassageScorer();
+        passages.forEach(passage -> passage.setScore(scorer.score(passage, text.length())));
+        return passages.stream()
+                .sorted(BY_SCORE.thenComparing(BY_OFFSET).reversed())
+                .limit(options.fragmentCount() == 0 ? Integer.MAX_VALUE : options.fragmentCount())
+                .sorted(options.orderByScore() ? BY_SCORE.reversed().thenComparing(BY_OFFSET) : BY_OFFSET)
+                .map(passage -> formatPassage(text, passage, budget))
+                .toList();
+    }
+
+    private List<Passage> findPassages(String text, PassageBoundaries boundaries, Budget budget) {
+        List<Passage> passages = new ArrayList<>();
+        try (OffsetsEnum matches = matchFinder.getOffsetsEnum(null, -1, text)) {
+            while (matches.nextPosition() && matches.startOffset() < text.length()) {
+                budget.deadlineCheck.run();
+                if (passages.isEmpty()
+                        || matches.startOffset() >= passages.getLast().getEndOffset()) {
+                    passages.add(boundaries.createPassage(matches.startOffset(), matches.endOffset()));
+                }
+                passages.getLast()
+                        .addMatch(matches.startOffset(), matches.endOffset(), matches.getTerm(), matches.freq());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return passages;
+    }
+
+    /** Overlapping matches share one pair of tags. */
+    private String formatPassage(String text, Passage passage, Budget budget) {
+        StringBuilder fragment = new StringBuilder();
+        int position = passage.getStartOffset();
+        int match = 0;
+        while (match < passage.getNumMatches()) {
+            int start = passage.getMatchStarts()[match];
+            int end = passage.getMatchEnds()[match++];
+            while (match < passage.getNumMatches() && passage.getMatchStarts()[match] < end) {
+                end = Math.max(end, passage.getMatchEnds()[match++]);
+            }
+            end = Math.min(end, passage.getEndOffset());
+            Stream.of(
+                            encodeText(text.substring(position, start)),
+                            options.preTag(),
+                            encodeText(text.substring(start, end)),
+                            options.postTag())
+                    .map(budget::countText)
+                    .forEach(fragment::append);
+            position = end;
+        }
+        return fragment.append(budget.countText(encodeText(text.substring(position, passage.getEndOffset()))))
+                .toString()
+                .trim();
+    }
+
+    private String encodeText(String text) {
+        return options.escapeHtml() ? SimpleHTMLEncoder.htmlEncode(text) : text;
+    }
+}

@@ -1,0 +1,108 @@
+package dev.tidemark.index.search.fetch;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.KeywordMapping;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.core.mapping.TextMapping;
+import dev.tidemark.index.search.query.FieldPatterns;
+import dev.tidemark.index.search.query.HighlightQueries;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The properties {@code fields} and {@code highlight} of hits, which are derived from the source. Not thread-safe. */
+public final class HitDetails {
+    private static final int MAX_HIGHLIGHT_PATTERN_COUNT = 100;
+
+    private final Schema schema;
+    private final DocValueFields docValueFields;
+    private final Map<FieldMapping, HighlightOptions> highlightedFields = new LinkedHashMap<>();
+    private final Supplier<Query> queryCompiler;
+    private final Map<String, FragmentBuilder> fragmentBuilders = new LinkedHashMap<>();
+
+    private HitDetails(JsonObjectReader search, Schema schema, Supplier<Query> queryCompiler) {
+        this.schema = schema;
+        this.queryCompiler = queryCompiler;
+        docValueFields = new DocValueFields(search.listNodes("docvalue_fields"), schema);
+        JsonNode highlight = search.findNode("highlight");
+        if (highlight != null) {
+            parseHighlight(new JsonObjectReader(highlight, "highlight", HighlightOptions.ERROR_TYPE));
+        }
+    }
+
+    /** Returns null if {@code search} requests neither property. */
+    public static @Nullable HitDetails parseDetails(
+            JsonObjectReader search, Schema schema, Function<@Nullable JsonNode, Query> queryParser) {
+        JsonNode highlight = search.findNode("highlight");
+        if (highlight == null && search.findNode("docvalue_fields") == null) {
+            return null;
+        }
+        JsonNode query = highlight != null && highlight.hasNonNull("highlight_query")
+                ? highlight.get("highlight_query")
+                : search.findNode("query");
+        return new HitDetails(search, schema, () -> queryParser.apply(query));
+    }
+
+    private void parseHighlight(JsonObjectReader highlight) {
+        HighlightOptions defaults = HighlightOptions.DEFAULTS.readOverrides(highlight);
+        highlight.findNode("highlight_query");
+        int patternCount = 0;
+        for (JsonNode fields : highlight.listNodes("fields")) {
+            patternCount += fields.size();
+            if (!fields.isObject() || patternCount > MAX_HIGHLIGHT_PATTERN_COUNT) {
+                throw highlight.createError("needs an object of at most " + MAX_HIGHLIGHT_PATTERN_COUNT + " [fields]");
+            }
+            fields.forEachEntry((pattern, json) -> {
+                JsonObjectReader reader = new JsonObjectReader(json, "highlight.fields", HighlightOptions.ERROR_TYPE);
+                HighlightOptions options = defaults.readOverrides(reader);
+                reader.rejectUnreadKeys();
+                FieldPatterns.listFields(schema, pattern, _ -> true).stream()
+                        .filter(field -> field instanceof TextMapping || field instanceof KeywordMapping)
+                        .forEach(field -> highlightedFields.put(field, options));
+            });
+        }
+        highlight.rejectUnreadKeys();
+    }
+
+    /** {@code deadlineCheck} runs between the steps of highlighting, and may throw. */
+    public void writeDetails(StoredDocuments.Content content, JsonGenerator generator, Runnable deadlineCheck) {
+        List<IndexableField> document =
+                schema.listFieldValues(content.id(), BytesRef.deepCopyOf(content.source()).bytes);
+        ObjectNode fields = docValueFields.renderFields(document);
+        if (!fields.isEmpty()) {
+            generator.writeName("fields").writeTree(fields);
+        }
+        if (fragmentBuilders.size() < highlightedFields.size()) {
+            Query query = HighlightQueries.extractTextQueries(queryCompiler.get());
+            highlightedFields.forEach((field, options) ->
+                    fragmentBuilders.put(field.getName(), new FragmentBuilder(schema, field, query, options)));
+        }
+        ObjectNode highlight = Json.MAPPER.createObjectNode();
+        FragmentBuilder.Budget budget = new FragmentBuilder.Budget(deadlineCheck);
+        fragmentBuilders.forEach((name, builder) -> {
+            List<String> values = document.stream()
+                    .filter(value -> value.name().equals(name))
+                    .map(value -> value.binaryValue() == null
+                            ? value.stringValue()
+                            : value.binaryValue().utf8ToString())
+                    .toList();
+            builder.buildFragments(values, budget)
+                    .forEach(fragment -> highlight.withArrayProperty(name).add(fragment));
+        });
+        if (!highlight.isEmpty()) {
+            generator.writeName("highlight").writeTree(highlight);
+        }
+    }
+}

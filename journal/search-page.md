@@ -1,0 +1,17 @@
+# Highlighting, distinct counts and composed searches
+
+2027-01-08. Decision: the options of a result page stay outside the executor. Highlights and doc values come from the
+hit's source, and `min_score` is a query.
+
+| feature | rejected | chosen |
+| --- | --- | --- |
+| Highlighting | Offsets in the postings, which every write and every region would pay for. Lucene's own passage boundaries, which differ from those that a migrating shop's pages show. | Lucene analyzes the source again, finds the matches and scores the passages. `PassageBoundaries` cuts them by OpenSearch's rule. |
+| `docvalue_fields` | Reading the columns, which needs ascending doc ids and ties fetching to a segment | The indexer's own parse of the source |
+| `cardinality` | An exact set, whose memory is unbounded. HyperLogLog++, which needs a second, exact representation and bias tables. | The 4,096 lowest hashes: one structure that is exact while it is not full, and whose merge does not depend on the order. It takes 32 KiB on the wire for a standard error of 1.6%, where HyperLogLog would take 4 KiB. |
+
+Wrong guesses, found by random requests against OpenSearch 3.5:
+
+- A passage is anchored at the start of its first match, not at its center as in Lucene.
+- `date_histogram` rounds its bounds without `offset`. Where midnight repeats, as in Havana, the day starts at the first one.
+- The `boost` of `boosting` multiplies the result, unlike that of `function_score`.
+- Normalizing the prefix of a `simple_query_string` ran the whole filter chain, and failed with status 500 on a synonym.
