@@ -39,7 +39,7 @@ public final class ExchangeClient {
     }
 
     private final RoleContext context;
-    private ObservedPoint lastPoint = new ObservedPoint(Tick.ZERO, null);
+    private ObservedPoint lastPoint = new ObservedPoint(Tick.ZERO, null, List.of());
     private Tick nextCandidate = Tick.ZERO;
     private @Nullable CompletableFuture<ObservedPoint> nextResult;
     private boolean exchanging;
@@ -165,8 +165,10 @@ public final class ExchangeClient {
         /** The reply was made after {@code startNanoTime}, so measuring its lag from there overstates the lag. */
         private ObservedPoint observePoint(Tick point, RegisterValue reply) {
             Long lagNanos = reply.lagNanos();
-            return new ObservedPoint(
-                    point, lagNanos != null && reply.tick().equals(point) ? startNanoTime - lagNanos : null);
+            return reply.tick().equals(point)
+                    ? new ObservedPoint(
+                            point, lagNanos == null ? null : startNanoTime - lagNanos, reply.laggingReplicas())
+                    : new ObservedPoint(point, null, List.of());
         }
 
         private void finish(@Nullable ObservedPoint observed) {

@@ -52,6 +52,7 @@ final class MaxRegister {
     private final String localNode;
     private final RegisterStore store;
     private final FreshnessTracker freshness;
+    private final LaggingReplicaCache laggingReplicas;
     private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
     private Tick syncedTick = Tick.ZERO;
     private long floorSeqNo = UNKNOWN_SEQ_NO;
@@ -73,10 +74,16 @@ final class MaxRegister {
 
     private long leaveFloorSeqNo = UNKNOWN_SEQ_NO;
 
-    MaxRegister(RoleContext context, Disk disk, Executor diskExecutor, FreshnessTracker freshness) {
+    MaxRegister(
+            RoleContext context,
+            Disk disk,
+            Executor diskExecutor,
+            FreshnessTracker freshness,
+            LaggingReplicaCache laggingReplicas) {
         this.context = context;
         this.localNode = context.node().name();
         this.freshness = freshness;
+        this.laggingReplicas = laggingReplicas;
         forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
         store = new RegisterStore(disk, diskExecutor, context.loop(), this::pollWaitingRequests);
     }
@@ -266,7 +273,10 @@ final class MaxRegister {
                 state.incarnations(),
                 getVotingSet(),
                 !state.voted(),
-                freshness.findLagNanos(state.tick()));
+                freshness.findLagNanos(state.tick()),
+                store.findCatalog(state.tick().catalogSeqNo())
+                        .map(catalog -> laggingReplicas.listReplicas(state.tick(), catalog))
+                        .orElse(List.of()));
     }
 
     /**

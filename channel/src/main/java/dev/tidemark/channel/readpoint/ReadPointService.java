@@ -60,6 +60,7 @@ public final class ReadPointService implements RelayObserver {
     private final MaxRegister register;
     private final RegisterStore store;
     private final ReplicaTable replicas;
+    private final LaggingReplicaCache laggingReplicas;
     private final ReadinessMonitor readiness;
     private final ExchangeClient exchangeClient;
     private final CatalogCache peerCatalogs;
@@ -85,9 +86,10 @@ public final class ReadPointService implements RelayObserver {
         this.linkStatus = linkStatus;
         lastProposalNanos = loop.getNanoTime();
         freshness = new FreshnessTracker(loop);
-        register = new MaxRegister(context, disk, diskExecutor, freshness);
-        store = register.getStore();
         replicas = new ReplicaTable(loop);
+        laggingReplicas = new LaggingReplicaCache(region, replicas::getLiveReplicasByNode);
+        register = new MaxRegister(context, disk, diskExecutor, freshness, laggingReplicas);
+        store = register.getStore();
         readiness = new ReadinessMonitor(context);
         exchangeClient = new ExchangeClient(context);
         peerCatalogs = new CatalogCache(context);
@@ -209,6 +211,7 @@ public final class ReadPointService implements RelayObserver {
         }
         requireRecovered();
         replicas.addReport(node, report);
+        laggingReplicas.observeReport(node);
         scheduleProposal();
         return new RegionPosition(getPublishedTick(), register.getSyncedTick());
     }

@@ -6,7 +6,7 @@ import dev.tidemark.transport.Request;
 import java.util.List;
 
 /** The requests that index nodes and gateways send to a voting relay. A recovering relay answers with status 503. */
-final class RegionProtocol {
+public final class RegionProtocol {
     private RegionProtocol() {}
 
     /**
@@ -26,14 +26,14 @@ final class RegionProtocol {
 
     record RegionPosition(Tick point, Tick latestTick) {}
 
-    record RegionStatusRequest() implements Request<RegionStatus> {
+    public record RegionStatusRequest() implements Request<RegionStatus> {
         @Override
         public Class<RegionStatus> getResponseType() {
             return RegionStatus.class;
         }
     }
 
-    record CatalogRequest(long seqNo) implements Request<Catalog> {
+    public record CatalogRequest(long seqNo) implements Request<Catalog> {
         @Override
         public Class<Catalog> getResponseType() {
             return Catalog.class;

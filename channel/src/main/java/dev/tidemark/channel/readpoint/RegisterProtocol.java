@@ -3,6 +3,7 @@ package dev.tidemark.channel.readpoint;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.transport.Request;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class RegisterProtocol {
      * @param votingSet the newest that this relay knows
      * @param empty whether the relay has answered no exchange since its disk was created
      * @param lagNanos the upper bound on the lag of {@code tick} when the reply was made, or null if none is known
+     * @param laggingReplicas replicas that lack {@code tick}; a routing hint that no safety property depends on
      */
     public record RegisterValue(
             String relay,
@@ -51,7 +53,8 @@ public final class RegisterProtocol {
             Map<String, Long> incarnations,
             VotingSet votingSet,
             boolean empty,
-            @Nullable Long lagNanos) {
+            @Nullable Long lagNanos,
+            List<LaggingReplica> laggingReplicas) {
         long getIncarnation(String node) {
             return incarnations.getOrDefault(node, 0L);
         }

@@ -1,8 +1,12 @@
 package dev.tidemark.gateway.read;
 
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
+import dev.tidemark.index.ShardViews;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
-/** One gateway's estimate of how long an index node takes to answer. Thread-safe. */
+/** One gateway's estimate of how long an index node takes to answer, and its limit on calls to that node. Thread-safe. */
 final class NodeLoad {
     /** Differences in latency well below this hardly affect the choice of a node. */
     private static final double BASE_LATENCY_NANOS = Duration.ofMillis(2).toNanos();
@@ -24,26 +28,27 @@ final class NodeLoad {
     /** A node is probed if its slowdown is this many times that of the chosen node. */
     private static final double PROBED_SLOWDOWN_RATIO = 2;
 
-    /** For how long after its last rejection a node's calls are limited. */
-    private static final long LIMIT_NANOS = Duration.ofSeconds(2).toNanos();
+    /** A node counts as overloaded for this long after it has rejected a call or reached its call limit. */
+    private static final long OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private static final double LIMIT_DECREASE_RATIO = 0.875;
-    private static final double LIMIT_INCREASE_PER_RESPONSE = 1.0 / 128;
+    /** A node that sheds its whole queue halves the limit. */
+    private static final double LIMIT_DECREASE_PER_REJECTION = 0.5;
 
-    /** A node that is full of other gateways' calls still gets this many, so that each gateway obtains a share. */
-    private static final int MIN_CALL_LIMIT = 16;
+    /** The limit settles where the node rejects this share of the calls. */
+    private static final double TARGET_REJECTION_RATIO = 0.02;
 
     /** How a call has ended. */
     enum Outcome {
         ANSWERED,
-        /** The node's queue was full. */
+        /** The node is overloaded. */
         REJECTED,
-        /** The connection was lost, or the node was silent. */
-        LOST
+        /** The node lacks the tick, the connection was lost, or the call timed out. */
+        UNAVAILABLE
     }
 
+    private final String name;
     private double callLimit;
-    private long limitEndNanos;
+    private long overloadEndNanos;
     private int callCount;
     private double latencyNanos;
     private long lastSampleNanos;
@@ -52,10 +57,26 @@ final class NodeLoad {
     /** The time of the last response, or of the start of the only call if that is later. */
     private long lastProgressNanos;
 
-    NodeLoad(long nowNanos) {
+    NodeLoad(String name, long nowNanos) {
+        this.name = name;
         lastSampleNanos = nowNanos;
-        limitEndNanos = nowNanos;
+        overloadEndNanos = nowNanos;
         lastAvailableNanos = nowNanos - MIN_RESTART_NANOS;
+    }
+
+    static Outcome classifyOutcome(@Nullable Throwable failure) {
+        if (failure != null && Futures.unwrapFailure(failure) instanceof ApiException error) {
+            return switch (error.getStatus()) {
+                case 429 -> Outcome.REJECTED;
+                case 503, ShardViews.TICK_NOT_HELD_STATUS -> Outcome.UNAVAILABLE;
+                default -> Outcome.ANSWERED;
+            };
+        }
+        return failure == null ? Outcome.ANSWERED : Outcome.UNAVAILABLE;
+    }
+
+    String getName() {
+        return name;
     }
 
     /** Records that the node has a current replica. A new or restarted node counts as slow until it shows otherwise. */
@@ -80,20 +101,28 @@ final class NodeLoad {
                 && computeSlowdown(nowNanos) >= PROBED_SLOWDOWN_RATIO * chosenSlowdown;
     }
 
-    /** Returns whether the node would probably reject a further call. */
-    synchronized boolean isSaturated(long nowNanos) {
-        return nowNanos - limitEndNanos < 0 && callCount >= callLimit;
+    synchronized boolean isOverloaded(long nowNanos) {
+        return nowNanos - overloadEndNanos < 0;
     }
 
-    /** A rejection or a lost connection counts as the slowest answer, or else such a node would attract calls. */
-    synchronized void finishCall(long startNanos, long nowNanos, Outcome outcome) {
-        callCount--;
-        if (outcome == Outcome.REJECTED) {
-            callLimit = Math.max(MIN_CALL_LIMIT, LIMIT_DECREASE_RATIO * callCount);
-            limitEndNanos = nowNanos + LIMIT_NANOS;
-        } else {
-            callLimit += LIMIT_INCREASE_PER_RESPONSE;
+    /** Returns false if the node would probably reject a further call. The overload lasts while that happens. */
+    synchronized boolean checkCallLimit(long nowNanos) {
+        if (isOverloaded(nowNanos) && callCount + 1 > callLimit) {
+            overloadEndNanos = nowNanos + OVERLOAD_NANOS;
+            return false;
         }
+        return true;
+    }
+
+    /** A failure counts as the slowest answer, or else a node that fails quickly would attract calls. */
+    synchronized void finishCall(long startNanos, long nowNanos, Outcome outcome) {
+        if (outcome == Outcome.REJECTED) {
+            callLimit = Math.max(1, (isOverloaded(nowNanos) ? callLimit : callCount) - LIMIT_DECREASE_PER_REJECTION);
+            overloadEndNanos = nowNanos + OVERLOAD_NANOS;
+        } else if (outcome == Outcome.ANSWERED) {
+            callLimit += TARGET_REJECTION_RATIO * LIMIT_DECREASE_PER_REJECTION;
+        }
+        callCount--;
         long sampleNanos =
                 outcome == Outcome.ANSWERED ? Math.min(nowNanos - startNanos, MAX_SAMPLE_NANOS) : MAX_SAMPLE_NANOS;
         latencyNanos = (1 - SAMPLE_WEIGHT) * estimateLatency(nowNanos) + SAMPLE_WEIGHT * sampleNanos;
@@ -110,7 +139,9 @@ final class NodeLoad {
     /** The latency is squared, so that a slow node gets far less than a share in proportion to its speed. */
     synchronized double computeCost(long nowNanos) {
         double slowdown = computeSlowdown(nowNanos);
-        return slowdown * slowdown * (BASE_CALL_COUNT + callCount);
+        return !checkCallLimit(nowNanos)
+                ? Double.POSITIVE_INFINITY
+                : slowdown * slowdown * (BASE_CALL_COUNT + callCount);
     }
 
     private double estimateLatency(long nowNanos) {

@@ -24,10 +24,9 @@ public interface ReadSession {
     /**
      * Chooses a replica of each of {@code shards}, sends one request per node, and fails over or hedges to other
      * replicas. Each shard is in exactly one of the responses.
+     *
+     * @param laterRound whether index nodes have already worked for this read, which the gateway then does not refuse
      */
     <R> CompletableFuture<List<NodeResponse<R>>> scatter(
-            List<ShardId> shards, Function<List<ShardId>, Request<R>> requestFactory);
-
-    /** Sends a follow-up request to a node that has answered. If it cannot answer, the read is attempted again. */
-    <R> CompletableFuture<R> callNode(String node, Request<R> request);
+            List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory);
 }

@@ -2,47 +2,49 @@ package dev.tidemark.gateway.read;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.transport.RoleContext;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns shards to index nodes: to current replicas on responsive nodes first, and among those by {@link NodeLoad},
- * with a preference for few nodes. Thread-safe.
+ * Assigns shards to responsive index nodes: to holders of the read point first, and among those by {@link NodeLoad},
+ * with a preference for nodes that hold many of the shards. Thread-safe.
  */
 final class ReplicaRouter {
-    private static final double UNRESPONSIVE_COST = 0x1p42;
-    private static final double BEHIND_COST = 0x1p41;
-    private static final double SATURATED_COST = 0x1p40;
+    record Assignment(NodeLoad node, List<ShardId> shards) {}
 
-    /** A further call costs CPU, so it is made only to avoid a node that is about four times as slow. */
-    private static final double ADDITIONAL_NODE_FACTOR = 16;
+    /** A node, with the indexes in one read's shard list of the shards for which it holds the read point. */
+    private record Holder(NodeLoad node, double cost, BitSet shardIndexes) {}
 
     private final RoleContext context;
     private final Map<String, NodeLoad> loads = new ConcurrentHashMap<>();
     private final AtomicInteger rotation = new AtomicInteger();
-    private volatile Map<ShardId, List<String>> currentReplicas = Map.of();
+
+    /** The replicas that had reached the point of the last status. An exchange names those that lack its own point. */
+    private volatile Map<ShardId, List<NodeLoad>> currentReplicas = Map.of();
 
     ReplicaRouter(RoleContext context) {
         this.context = context;
     }
 
     void updateStatus(RegionStatus status) {
-        Map<ShardId, List<String>> replicas = new HashMap<>();
+        Map<ShardId, List<NodeLoad>> replicas = new HashMap<>();
         long nowNanos = context.loop().getNanoTime();
         status.replicas().forEach((node, statuses) -> {
             for (ReplicaStatus replica : statuses) {
                 if (replica.getNewestHeldSeqNo() >= status.point().seqNo()) {
                     replicas.computeIfAbsent(replica.shard(), _ -> new ArrayList<>())
-                            .add(node);
+                            .add(getLoad(node));
                     if (context.endpoint().isResponsive(node)) {
                         getLoad(node).recordAvailability(nowNanos);
                     }
@@ -56,70 +58,133 @@ final class ReplicaRouter {
         NodeLoad load = loads.get(node);
         return load != null
                 ? load
-                : loads.computeIfAbsent(node, _ -> new NodeLoad(context.loop().getNanoTime()));
+                : loads.computeIfAbsent(
+                        node, _ -> new NodeLoad(node, context.loop().getNanoTime()));
     }
 
-    /** Returns the shards by node, or an empty map if a shard has no replica outside {@code excludedNodes}. */
-    Map<String, List<ShardId>> assignShards(Catalog catalog, List<ShardId> shards, Set<String> excludedNodes) {
-        Map<String, List<ShardId>> assignment = new LinkedHashMap<>();
-        int offset = rotation.incrementAndGet();
+    /** Covers {@code shards} greedily. Returns an empty list if one has no responsive replica outside {@code excludedNodes}. */
+    List<Assignment> assignShards(ScatterSession session, List<ShardId> shards, List<NodeLoad> excludedNodes) {
+        List<Holder> holders = listHolders(session, shards, excludedNodes);
+        Collections.rotate(holders, rotation.incrementAndGet());
+        Map<NodeLoad, List<ShardId>> shardsByNode = new LinkedHashMap<>();
+        BitSet assignedIndexes = new BitSet();
+        for (int index = 0; index < shards.size(); index = assignedIndexes.nextClearBit(index)) {
+            Holder holder = selectHolder(holders, index, assignedIndexes);
+            if (holder == null) {
+                holder = guessHolder(session, shards.get(index), index, excludedNodes);
+            }
+            if (holder == null) {
+                return List.of();
+            }
+            List<ShardId> nodeShards = shardsByNode.computeIfAbsent(holder.node(), _ -> new ArrayList<>());
+            holder.shardIndexes().stream().forEach(shardIndex -> nodeShards.add(shards.get(shardIndex)));
+            assignedIndexes.or(holder.shardIndexes());
+        }
+        return toAssignments(shardsByNode);
+    }
+
+    private List<Holder> listHolders(ScatterSession session, List<ShardId> shards, List<NodeLoad> excludedNodes) {
         long nowNanos = context.loop().getNanoTime();
-        for (ShardId shard : shards) {
-            List<String> current = currentReplicas.getOrDefault(shard, List.of());
-            List<String> nodes = new ArrayList<>(current);
-            for (String node : listPlacedNodes(catalog, shard)) {
-                if (!current.contains(node)) {
-                    nodes.add(node);
+        Map<NodeLoad, BitSet> indexesByNode = new LinkedHashMap<>();
+        for (int index = 0; index < shards.size(); index++) {
+            for (NodeLoad node : currentReplicas.getOrDefault(shards.get(index), List.of())) {
+                if (!session.point().isLagging(node.getName(), shards.get(index))) {
+                    indexesByNode.computeIfAbsent(node, _ -> new BitSet()).set(index);
                 }
             }
-            String bestNode = null;
-            double bestCost = Double.MAX_VALUE;
-            for (int i = 0; i < nodes.size(); i++) {
-                String node = nodes.get(Math.floorMod(offset + i, nodes.size()));
-                NodeLoad load = getLoad(node);
-                double cost = load.computeCost(nowNanos) * (assignment.containsKey(node) ? 1 : ADDITIONAL_NODE_FACTOR)
-                        + (context.endpoint().isResponsive(node) ? 0 : UNRESPONSIVE_COST)
-                        + (current.contains(node) ? 0 : BEHIND_COST)
-                        + (load.isSaturated(nowNanos) ? SATURATED_COST : 0);
-                if (cost < bestCost && !excludedNodes.contains(node)) {
-                    bestNode = node;
+        }
+        List<Holder> holders = new ArrayList<>(indexesByNode.size());
+        indexesByNode.forEach((node, shardIndexes) -> {
+            if (!excludedNodes.contains(node) && isResponsive(node)) {
+                holders.add(new Holder(node, node.computeCost(nowNanos), shardIndexes));
+            }
+        });
+        return holders;
+    }
+
+    /** Each further call costs CPU, so a node with twice the shards is preferred until it is about twice as slow. */
+    private static @Nullable Holder selectHolder(List<Holder> holders, int shardIndex, BitSet assignedIndexes) {
+        Holder best = null;
+        double bestCost = 0;
+        for (Holder holder : holders) {
+            if (holder.shardIndexes().get(shardIndex)) {
+                holder.shardIndexes().andNot(assignedIndexes);
+                double shardCount = holder.shardIndexes().cardinality();
+                double cost = holder.cost() / (shardCount * shardCount);
+                if (best == null || cost < bestCost) {
+                    best = holder;
                     bestCost = cost;
                 }
             }
-            if (bestNode == null) {
-                return Map.of();
-            }
-            assignment.computeIfAbsent(bestNode, _ -> new ArrayList<>()).add(shard);
         }
-        return assignment;
+        return best;
+    }
+
+    /** The relays' knowledge trails the replicas, so a shard without a known holder may still have one. */
+    private @Nullable Holder guessHolder(
+            ScatterSession session, ShardId shard, int shardIndex, List<NodeLoad> excludedNodes) {
+        BitSet shardIndexes = new BitSet();
+        shardIndexes.set(shardIndex);
+        return streamResponsiveReplicas(session, shard)
+                .filter(node -> !excludedNodes.contains(node))
+                .findFirst()
+                .map(node -> new Holder(node, 0, shardIndexes))
+                .orElse(null);
+    }
+
+    /** Returns whether {@code node} is unresponsive, and other nodes could answer {@code shards} at some read point. */
+    boolean canAvoidUnresponsiveNode(ScatterSession session, NodeLoad node, List<ShardId> shards) {
+        return !isResponsive(node)
+                && shards.stream()
+                        .allMatch(shard -> streamResponsiveReplicas(session, shard)
+                                .findAny()
+                                .isPresent());
     }
 
     /**
-     * Returns the shards, by node, of calls that duplicate a read and whose responses nobody waits for. They warm up
-     * and measure the nodes that are too slow to be chosen, one call at a time.
+     * Returns calls that duplicate a read and whose responses nobody waits for. They warm up and measure the nodes
+     * that are too slow to be chosen, one call at a time.
      */
-    Map<String, List<ShardId>> assignProbes(Map<String, List<ShardId>> assignment) {
-        Map<String, List<ShardId>> probes = new LinkedHashMap<>();
+    List<Assignment> assignProbes(ScatterSession session, List<Assignment> assignments) {
+        Map<NodeLoad, List<ShardId>> shardsByNode = new LinkedHashMap<>();
         long nowNanos = context.loop().getNanoTime();
-        assignment.forEach((chosenNode, shards) -> {
-            double chosenSlowdown = getLoad(chosenNode).computeSlowdown(nowNanos);
-            for (ShardId shard : shards) {
-                for (String node : currentReplicas.getOrDefault(shard, List.of())) {
-                    if (!assignment.containsKey(node)
-                            && getLoad(node).needsProbe(nowNanos, chosenSlowdown)
-                            && context.endpoint().isResponsive(node)) {
-                        probes.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard);
+        for (Assignment assignment : assignments) {
+            double chosenSlowdown = assignment.node().computeSlowdown(nowNanos);
+            for (ShardId shard : assignment.shards()) {
+                for (NodeLoad node : currentReplicas.getOrDefault(shard, List.of())) {
+                    if (node.needsProbe(nowNanos, chosenSlowdown)
+                            && isResponsive(node)
+                            && !session.point().isLagging(node.getName(), shard)) {
+                        shardsByNode
+                                .computeIfAbsent(node, _ -> new ArrayList<>())
+                                .add(shard);
                     }
                 }
             }
-        });
-        return probes;
+        }
+        return toAssignments(shardsByNode);
     }
 
-    private List<String> listPlacedNodes(Catalog catalog, ShardId shard) {
-        return catalog.findIndex(shard.indexId())
+    private static List<Assignment> toAssignments(Map<NodeLoad, List<ShardId>> shardsByNode) {
+        List<Assignment> assignments = new ArrayList<>(shardsByNode.size());
+        shardsByNode.forEach((node, shards) -> assignments.add(new Assignment(node, shards)));
+        return assignments;
+    }
+
+    private boolean isResponsive(NodeLoad node) {
+        return context.endpoint().isResponsive(node.getName());
+    }
+
+    private Stream<NodeLoad> streamResponsiveReplicas(ScatterSession session, ShardId shard) {
+        Stream<NodeLoad> placedNodes = session
+                .catalog()
+                .findIndex(shard.indexId())
                 .flatMap(index -> index.findGeneration(shard.generation()))
-                .map(generation -> generation.listReplicaNodes(context.node().region(), shard.shardNumber()))
-                .orElse(List.of());
+                .stream()
+                .flatMap(generation ->
+                        generation.listReplicaNodes(context.node().region(), shard.shardNumber()).stream())
+                .map(this::getLoad);
+        return Stream.concat(currentReplicas.getOrDefault(shard, List.of()).stream(), placedNodes)
+                .filter(this::isResponsive);
     }
 }

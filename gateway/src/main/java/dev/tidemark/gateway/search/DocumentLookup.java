@@ -50,6 +50,7 @@ final class DocumentLookup {
         }
         return session.scatter(
                         List.copyOf(idsByShard.keySet()),
+                        false,
                         shards -> new ShardGetRequest(
                                 session.getWatermark(),
                                 shards.stream()

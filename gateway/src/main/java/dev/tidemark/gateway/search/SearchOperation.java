@@ -82,6 +82,7 @@ final class SearchOperation {
 
         return session.scatter(
                         shards,
+                        exhaustive,
                         nodeShards -> new ShardSearchRequest(
                                 task.getId(),
                                 session.getWatermark(),

@@ -25,7 +25,7 @@ class ExchangeBatcherTest {
 
     /** The point's seq_no is the number of its exchange. */
     private CompletableFuture<ObservedPoint> startExchange() {
-        ObservedPoint point = new ObservedPoint(new Tick(++exchangeCount, 1, 1), null);
+        ObservedPoint point = new ObservedPoint(new Tick(++exchangeCount, 1, 1), null, List.of());
         CompletableFuture<ObservedPoint> result = new CompletableFuture<>();
         loop.schedule(Duration.ofNanos(100_000), () -> result.complete(point));
         return result;

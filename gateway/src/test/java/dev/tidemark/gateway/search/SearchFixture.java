@@ -25,6 +25,7 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.gateway.read.ReadSession.NodeResponse;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.index.IndexRole;
 import dev.tidemark.index.ShardView;
@@ -216,21 +217,20 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     @Override
     public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
-            List<ShardId> shards, Function<List<ShardId>, Request<R>> requestFactory) {
+            List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
         List<CompletableFuture<NodeResponse<R>>> calls =
                 shards.stream()
                         .collect(Collectors.groupingBy(shard -> shard.shardNumber() % nodeCount))
                         .values()
                         .stream()
-                        .map(group -> callNode("eu-1", requestFactory.apply(group))
+                        .map(group -> callNode(requestFactory.apply(group))
                                 .thenApply(response -> new NodeResponse<>("eu-1", group, response)))
                         .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
     }
 
-    @Override
-    public <R> CompletableFuture<R> callNode(String node, Request<R> request) {
+    private <R> CompletableFuture<R> callNode(Request<R> request) {
         if (request instanceof ShardSearchRequest search && search.exhaustive()) {
             exhaustiveRequestCount.incrementAndGet();
         }

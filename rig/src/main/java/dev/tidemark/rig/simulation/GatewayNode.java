@@ -76,6 +76,7 @@ final class GatewayNode {
         Generation generation = session.getActiveGeneration(index);
         return session.scatter(
                         index.listShards(generation),
+                        false,
                         shards -> new IndexNode.ScanRequest(shards, session.getWatermark()))
                 .thenApply(responses -> new IndexScan(
                         index.id(),

@@ -108,7 +108,13 @@ class PlantedDefectTest {
                 RegisterValue.class,
                 value -> value.lagNanos() == null
                         ? new RegisterValue(
-                                value.relay(), Tick.ZERO, value.incarnations(), value.votingSet(), false, null)
+                                value.relay(),
+                                Tick.ZERO,
+                                value.incarnations(),
+                                value.votingSet(),
+                                false,
+                                null,
+                                List.of())
                         : value);
     }
 
@@ -154,7 +160,13 @@ class PlantedDefectTest {
             }
             return message instanceof RegisterValue value
                     ? new RegisterValue(
-                            value.relay(), forwardedTick, value.incarnations(), value.votingSet(), value.empty(), null)
+                            value.relay(),
+                            forwardedTick,
+                            value.incarnations(),
+                            value.votingSet(),
+                            value.empty(),
+                            null,
+                            List.of())
                     : message;
         }
     }

@@ -1,0 +1,270 @@
+package dev.tidemark.gateway.read;
+
+import dev.tidemark.channel.readpoint.LaggingReplica;
+import dev.tidemark.channel.readpoint.RegionProtocol.CatalogRequest;
+import dev.tidemark.channel.readpoint.RegionProtocol.RegionStatusRequest;
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.RegisterProtocol.Exchange;
+import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.channel.uplink.RoutingHomeClient;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.config.VotingSet;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.index.ShardViews;
+import dev.tidemark.transport.Acknowledgement;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.TransportSettings;
+import dev.tidemark.transport.simulation.SimulatedNetwork;
+import dev.tidemark.transport.simulation.Simulation;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The real read path of some gateways, between simulated relays and index nodes. */
+final class SimulatedReadRegion {
+    private static final List<String> RELAYS = List.of("relay-1", "relay-2", "relay-3");
+    private static final Duration MAX_QUEUE_DELAY = Duration.ofMillis(200);
+
+    record ShardRequest(long watermark, boolean laterRound) implements Request<Acknowledgement> {
+        @Override
+        public Class<Acknowledgement> getResponseType() {
+            return Acknowledgement.class;
+        }
+    }
+
+    /** An index node with one queue, which refuses first rounds that would wait too long. */
+    static final class IndexNode {
+        /** The time for which a call occupies the queue. */
+        Duration serviceTime = Duration.ZERO;
+        /** The further time until its response. */
+        IntSupplier delayMillis = () -> 1;
+
+        LongPredicate holdsTick = _ -> true;
+        boolean reporting = true;
+        int callCount;
+        int rejectionCount;
+        private long idleNanos;
+
+        private CompletableFuture<Acknowledgement> handleRequest(EventLoop loop, ShardRequest request) {
+            callCount++;
+            if (!holdsTick.test(request.watermark())) {
+                throw new ApiException(ShardViews.TICK_NOT_HELD_STATUS, "tick_not_held_exception", "no reader");
+            }
+            long queueNanos = idleNanos == 0 ? 0 : Math.max(0, idleNanos - loop.getNanoTime());
+            if (queueNanos > MAX_QUEUE_DELAY.toNanos() && !request.laterRound()) {
+                rejectionCount++;
+                throw ApiException.rejected("overloaded");
+            }
+            idleNanos = loop.getNanoTime() + queueNanos + serviceTime.toNanos();
+            return loop.createDelay(serviceTime
+                            .plusNanos(request.laterRound() ? 0 : queueNanos)
+                            .plusMillis(delayMillis.getAsInt()))
+                    .thenApply(_ -> new Acknowledgement());
+        }
+    }
+
+    final Simulation simulation = new Simulation(1);
+    final SimulatedNetwork network;
+    final List<Duration> latencies = new ArrayList<>();
+    final List<Integer> failureStatuses = new ArrayList<>();
+    /** Whether the relays know which replicas lack the point. */
+    boolean namesLaggingReplicas = true;
+
+    int roundCount = 1;
+
+    private final Map<String, IndexNode> indexNodes = new TreeMap<>();
+    private final List<RegionReader> readers = new ArrayList<>();
+    private final Map<String, Long> pauseNanosByNode = new HashMap<>();
+    private final Generation generation;
+    private final IndexMetadata index;
+    private final EventLoop clientLoop;
+    private Tick point = new Tick(1, 1, 1);
+
+    /** {@code placement} has the index nodes of each shard. */
+    SimulatedReadRegion(int gatewayCount, List<List<String>> placement) {
+        placement.forEach(nodes -> nodes.forEach(node -> indexNodes.put(node, new IndexNode())));
+        List<String> gateways = IntStream.range(0, gatewayCount)
+                .mapToObj(number -> "gateway-" + number)
+                .toList();
+        Topology topology = new Topology(
+                "eu",
+                Stream.of(RELAYS, indexNodes.keySet(), gateways)
+                        .flatMap(Collection::stream)
+                        .map(name -> new NodeSpec(
+                                name,
+                                "eu",
+                                RELAYS.contains(name)
+                                        ? List.of(Role.LOG, Role.RELAY)
+                                        : List.of(gateways.contains(name) ? Role.GATEWAY : Role.INDEX),
+                                "127.0.0.1",
+                                1,
+                                2,
+                                3,
+                                Map.of()))
+                        .toList());
+        network = new SimulatedNetwork(simulation, topology);
+        clientLoop = network.getProcess("client");
+        generation = new Generation(
+                1,
+                1,
+                new Layout(placement.size(), 1, false, "{}", "{}"),
+                Generation.Source.HOME,
+                Map.of("eu", placement));
+        index = new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null);
+        Catalog catalog = new Catalog(1, History.EMPTY, topology, List.of(index), Settings.DEFAULTS);
+        RELAYS.forEach(relay -> startRelay(relay, catalog));
+        indexNodes.forEach((name, node) -> {
+            RoleContext context = network.startRole(name, Role.INDEX, Settings.DEFAULTS);
+            context.endpoint()
+                    .onRequest(
+                            ShardRequest.class,
+                            context.loop(),
+                            (_, request) -> node.handleRequest(context.loop(), request));
+        });
+        for (String gateway : gateways) {
+            RoleContext context = delayFailureDetection(network.startRole(gateway, Role.GATEWAY, Settings.DEFAULTS));
+            readers.add(RegionReadExecutor.start(context, new RoutingHomeClient(context), context.loop()));
+        }
+        clientLoop.schedulePeriodically(Duration.ofMillis(50), () -> point = new Tick(point.seqNo() + 1, 1, 1));
+        simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    /** The simulated network knows of a pause at once; a real gateway only after the heartbeat timeout. */
+    private RoleContext delayFailureDetection(RoleContext context) {
+        long timeoutNanos =
+                context.settings().get(TransportSettings.HEARTBEAT_TIMEOUT).toNanos();
+        Endpoint endpoint = (Endpoint) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Endpoint.class}, (_, method, arguments) -> {
+                    Long pauseNanos = method.getName().equals("isResponsive")
+                            ? pauseNanosByNode.get((String) arguments[0])
+                            : null;
+                    return pauseNanos != null && clientLoop.getNanoTime() - pauseNanos < timeoutNanos
+                            ? true
+                            : method.invoke(context.endpoint(), arguments);
+                });
+        return new RoleContext(
+                context.node(),
+                context.membership(),
+                context.settings(),
+                endpoint,
+                context.loop(),
+                context.random(),
+                context.metrics());
+    }
+
+    void pauseNode(String node, Duration duration) {
+        pauseNanosByNode.put(node, clientLoop.getNanoTime());
+        network.getProcess(node).pause();
+        simulation.schedule(duration.toNanos(), network.getProcess(node)::resume);
+    }
+
+    IndexNode getNode(String name) {
+        return Objects.requireNonNull(indexNodes.get(name));
+    }
+
+    private void startRelay(String name, Catalog catalog) {
+        RoleContext relay = network.startRole(name, Role.RELAY, Settings.DEFAULTS);
+        relay.endpoint()
+                .onRequest(CatalogRequest.class, relay.loop(), (_, _) -> CompletableFuture.completedFuture(catalog));
+        relay.endpoint()
+                .onRequest(
+                        RegionStatusRequest.class,
+                        relay.loop(),
+                        (_, _) -> CompletableFuture.completedFuture(createStatus(name)));
+        relay.endpoint()
+                .onRequest(
+                        Exchange.class,
+                        relay.loop(),
+                        (_, _) -> CompletableFuture.completedFuture(new RegisterValue(
+                                name, point, Map.of(), VotingSet.UNKNOWN, false, 0L, listLaggingReplicas())));
+    }
+
+    private List<LaggingReplica> listLaggingReplicas() {
+        return index.listShards(generation).stream()
+                .flatMap(shard -> generation.listReplicaNodes("eu", shard.shardNumber()).stream()
+                        .filter(node ->
+                                namesLaggingReplicas && !getNode(node).holdsTick.test(point.seqNo()))
+                        .map(node -> new LaggingReplica(node, shard)))
+                .toList();
+    }
+
+    private RegionStatus createStatus(String relay) {
+        Map<String, List<ReplicaStatus>> replicas = new TreeMap<>();
+        for (ShardId shard : index.listShards(generation)) {
+            for (String node : generation.listReplicaNodes("eu", shard.shardNumber())) {
+                if (getNode(node).reporting) {
+                    replicas.computeIfAbsent(node, _ -> new ArrayList<>())
+                            .add(new ReplicaStatus(
+                                    shard, ReplicaStatus.State.FOLLOWING, List.of(point), 0, 0, 0, 0, 0, null));
+                }
+            }
+        }
+        LinkStatus link = new LinkStatus(null, null, List.of(), 5, 0, 0, 0, false);
+        return new RegionStatus("eu", relay, point, 0L, Map.of(), link, replicas, List.of());
+    }
+
+    /** Starts reads on random gateways, evenly spaced in time, until the returned timer is cancelled. */
+    EventLoop.Timer startReads(int readsPerSecond) {
+        return clientLoop.schedulePeriodically(Duration.ofSeconds(1).dividedBy(readsPerSecond), this::startRead);
+    }
+
+    void startRead() {
+        long startNanos = clientLoop.getNanoTime();
+        readers.get(simulation.getRandom().nextInt(readers.size()))
+                .read(FreshnessDemand.NONE, session -> runRounds(session, 0))
+                .thenAccept(result -> {
+                    if (result instanceof ReadResult.Failure<Void> failure) {
+                        failureStatuses.add(failure.error().getStatus());
+                    } else {
+                        latencies.add(Duration.ofNanos(clientLoop.getNanoTime() - startNanos));
+                    }
+                });
+    }
+
+    private CompletableFuture<Void> runRounds(ReadSession session, int round) {
+        return round == roundCount
+                ? CompletableFuture.allOf()
+                : session.scatter(
+                                index.listShards(generation),
+                                round > 0,
+                                _ -> new ShardRequest(session.getWatermark(), round > 0))
+                        .thenCompose(_ -> runRounds(session, round + 1));
+    }
+
+    /** Resets the results and counts, and runs for {@code duration}. */
+    void measureFor(Duration duration) {
+        latencies.clear();
+        failureStatuses.clear();
+        indexNodes.values().forEach(node -> {
+            node.callCount = 0;
+            node.rejectionCount = 0;
+        });
+        simulation.runFor(duration);
+    }
+}
