@@ -2,6 +2,7 @@ package dev.tidemark.gateway.read;
 
 import dev.tidemark.channel.readpoint.ObservedPoint;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.SendBatch;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -114,7 +115,7 @@ final class ExchangeBatcher {
                 .whenCompleteAsync(
                         (point, failure) -> {
                             if (failure == null) {
-                                result.complete(point);
+                                SendBatch.runBatched(() -> result.complete(point));
                             } else {
                                 result.completeExceptionally(failure);
                             }

@@ -31,8 +31,8 @@ final class NodeLoad {
     /** A node counts as overloaded for this long after it has rejected a call or reached its call limit. */
     private static final long OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** A node that sheds its whole queue halves the limit. */
-    private static final double LIMIT_DECREASE_PER_REJECTION = 0.5;
+    /** The change of the limit for one rejection, so that a node that sheds its whole queue halves the limit. */
+    private static final double LIMIT_STEP = 0.5;
 
     /** The limit settles where the node rejects this share of the calls. */
     private static final double TARGET_REJECTION_RATIO = 0.02;
@@ -117,10 +117,10 @@ final class NodeLoad {
     /** A failure counts as the slowest answer, or else a node that fails quickly would attract calls. */
     synchronized void finishCall(long startNanos, long nowNanos, Outcome outcome) {
         if (outcome == Outcome.REJECTED) {
-            callLimit = Math.max(1, (isOverloaded(nowNanos) ? callLimit : callCount) - LIMIT_DECREASE_PER_REJECTION);
+            callLimit = Math.max(1, (isOverloaded(nowNanos) ? callLimit : callCount) - LIMIT_STEP);
             overloadEndNanos = nowNanos + OVERLOAD_NANOS;
         } else if (outcome == Outcome.ANSWERED) {
-            callLimit += TARGET_REJECTION_RATIO * LIMIT_DECREASE_PER_REJECTION;
+            callLimit += TARGET_REJECTION_RATIO * LIMIT_STEP;
         }
         callCount--;
         long sampleNanos =
@@ -128,6 +128,11 @@ final class NodeLoad {
         latencyNanos = (1 - SAMPLE_WEIGHT) * estimateLatency(nowNanos) + SAMPLE_WEIGHT * sampleNanos;
         lastSampleNanos = nowNanos;
         lastProgressNanos = nowNanos;
+    }
+
+    /** A first round that waited in no backlog shows that the limit is too low. Later rounds pass any backlog. */
+    synchronized void observeFirstRound(long durationNanos) {
+        callLimit += durationNanos < MAX_SAMPLE_NANOS ? LIMIT_STEP : 0;
     }
 
     /** A node that stalls, as in a garbage collection, counts as slow before any of its calls has ended. */

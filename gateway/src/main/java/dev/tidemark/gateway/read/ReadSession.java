@@ -14,6 +14,9 @@ public interface ReadSession {
     /** The response of {@code node} for {@code shards}. */
     record NodeResponse<R>(String node, List<ShardId> shards, R response) {}
 
+    /** A request that only {@code node} can answer for {@code shards}. */
+    record NodeRequest<R>(String node, List<ShardId> shards, Request<R> request) {}
+
     /** Returns the tick at which every shard must answer. */
     long getWatermark();
 
@@ -29,4 +32,11 @@ public interface ReadSession {
      */
     <R> CompletableFuture<List<NodeResponse<R>>> scatter(
             List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory);
+
+    /**
+     * Sends a later round to nodes that have answered. If one fails or is slow, other replicas of its shards get the
+     * requests of {@code replacementFactory}.
+     */
+    <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
+            List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory);
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,22 +68,25 @@ final class ScatterRound<R> {
 
     private final ScatterSession session;
     private final RoleContext context;
-    private final Function<List<ShardId>, Request<R>> requestFactory;
+    private final Function<List<ShardId>, Request<R>> replacementFactory;
     private final CompletableFuture<List<NodeResponse<R>>> result = new CompletableFuture<>();
     private final List<Call> calls;
 
     ScatterRound(
             ScatterSession session,
             List<ReplicaRouter.Assignment> assignments,
-            Function<List<ShardId>, Request<R>> requestFactory) {
+            Function<List<ShardId>, Request<R>> replacementFactory) {
         this.session = session;
-        this.requestFactory = requestFactory;
+        this.replacementFactory = replacementFactory;
         context = session.context();
         calls = createCalls(assignments, List.of(), context.loop().getNanoTime());
     }
 
-    CompletableFuture<List<NodeResponse<R>>> start() {
-        calls.forEach(this::sendCall);
+    /** {@code firstRequests} returns the request for the assignment with a given index. */
+    CompletableFuture<List<NodeResponse<R>>> start(IntFunction<Request<R>> firstRequests) {
+        for (int index = 0; index < calls.size(); index++) {
+            sendCall(calls.get(index), firstRequests.apply(index));
+        }
         session.hedgeTimer().watchRound(this);
         return result;
     }
@@ -102,8 +106,8 @@ final class ScatterRound<R> {
         return created;
     }
 
-    private void sendCall(Call call) {
-        session.sendRequest(call.node, requestFactory.apply(call.shards)).whenComplete((response, failure) -> {
+    private void sendCall(Call call, Request<R> request) {
+        session.sendRequest(call.node, request).whenComplete((response, failure) -> {
             synchronized (this) {
                 call.response = response;
                 call.failure = failure == null ? null : classifyFailure(call.node, failure);
@@ -134,7 +138,8 @@ final class ScatterRound<R> {
         }
         switch (progress) {
             case ANSWERED -> result.complete(evaluation.responses);
-            case PENDING -> evaluation.unsentCalls.forEach(this::sendCall);
+            case PENDING ->
+                evaluation.unsentCalls.forEach(call -> sendCall(call, replacementFactory.apply(call.shards)));
             case FAILED -> result.completeExceptionally(Objects.requireNonNull(evaluation.failure));
         }
     }

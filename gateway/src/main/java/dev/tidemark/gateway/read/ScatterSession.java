@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.gateway.read.ReadSession.NodeRequest;
 import dev.tidemark.gateway.read.ReadSession.NodeResponse;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** A read point, and the means to call its replicas. The reads of one exchange share it. Thread-safe. */
+/** A read point, and the means to call its replicas. Thread-safe. */
 record ScatterSession(
         RoleContext context,
         ReplicaRouter router,
@@ -65,14 +66,32 @@ record ScatterSession(
                                 + "] is overloaded with searches, and no other replica has room"));
             }
         }
-        CompletableFuture<List<NodeResponse<R>>> responses =
-                new ScatterRound<>(this, assignments, requestFactory).start();
+        CompletableFuture<List<NodeResponse<R>>> responses = new ScatterRound<>(this, assignments, requestFactory)
+                .start(index -> requestFactory.apply(assignments.get(index).shards()));
         if (!laterRound) {
+            responses = responses.thenApply(answers -> {
+                long durationNanos = context.loop().getNanoTime() - nowNanos;
+                answers.forEach(answer -> router.getLoad(answer.node()).observeFirstRound(durationNanos));
+                return answers;
+            });
             router.assignProbes(this, assignments)
                     .forEach(probe -> sendRequest(probe.node(), requestFactory.apply(probe.shards())));
         }
         return ReadMetrics.timeFuture(
                 context.loop(), laterRound ? metrics.laterRound() : metrics.firstRound(), responses);
+    }
+
+    @Override
+    public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
+            List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
+        List<ReplicaRouter.Assignment> assignments = requests.stream()
+                .map(request -> new ReplicaRouter.Assignment(router.getLoad(request.node()), request.shards()))
+                .toList();
+        return ReadMetrics.timeFuture(
+                context.loop(),
+                metrics.laterRound(),
+                new ScatterRound<>(this, assignments, replacementFactory)
+                        .start(index -> requests.get(index).request()));
     }
 
     <R> CompletableFuture<R> sendRequest(NodeLoad node, Request<R> request) {

@@ -169,7 +169,7 @@ public final class ReadOperations {
         return new Read(
                 search.indexName(),
                 (task, session) ->
-                        new SearchOperation(search, task, session, limits, new AtomicLong()).executeSearch(false));
+                        new SearchOperation(search, task, session, limits, new AtomicLong()).executeSearch());
     }
 
     private static Read createLookupRead(List<Item> items, Function<DocumentLookup, ResponseWriter> renderer) {

@@ -18,6 +18,7 @@ final class ReadTask {
     private final LongConsumer memoryReserver;
     private final long startNanos;
     private volatile boolean cancelled;
+    private volatile boolean laterRoundFailed;
 
     ReadTask(EventLoop clock, Counter repeatCounter, Executor workers, LongConsumer memoryReserver) {
         this.workers = workers;
@@ -53,6 +54,15 @@ final class ReadTask {
     /** Counts a search that is repeated exhaustively. */
     void countRepeat() {
         repeatCounter.increment();
+    }
+
+    void recordLaterRoundFailure() {
+        laterRoundFailed = true;
+    }
+
+    /** If true, a further attempt is exhaustive at once: its later round might find the tick released again. */
+    boolean hasLaterRoundFailed() {
+        return laterRoundFailed;
     }
 
     void cancel() {

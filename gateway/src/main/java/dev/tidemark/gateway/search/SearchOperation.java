@@ -14,8 +14,6 @@ import dev.tidemark.index.search.SearchLimits;
 import dev.tidemark.index.search.ShardSearchRequest;
 import dev.tidemark.index.search.ShardSearchResponse;
 import dev.tidemark.index.search.aggregation.AggregationReducer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,8 +34,6 @@ final class SearchOperation {
     /** A search as the client sent it, with the URL parameters merged into {@code body}, of which {@code json} is the text. */
     record Search(
             String indexName, ObjectNode body, byte[] json, Shape shape, boolean typedKeys, boolean totalAsInteger) {}
-
-    private record Hit(byte[] key, byte[] json) {}
 
     private record MergedResult(long hitCount, float maxScore, List<byte[]> hits, byte @Nullable [] aggregations) {}
 
@@ -74,74 +70,81 @@ final class SearchOperation {
         }
     }
 
-    CompletableFuture<ResponseWriter> executeSearch(boolean exhaustive) {
-        task.throwIfCancelled();
-        if (exhaustive) {
-            task.countRepeat();
-        }
+    CompletableFuture<ResponseWriter> executeSearch() {
+        return searchShards(task.hasLaterRoundFailed());
+    }
 
-        return session.scatter(
-                        shards,
-                        exhaustive,
-                        nodeShards -> new ShardSearchRequest(
-                                task.getId(),
-                                session.getWatermark(),
-                                concreteIndexName,
-                                nodeShards,
-                                search.json(),
-                                task.getNowMillis(),
-                                exhaustive))
+    private CompletableFuture<ResponseWriter> searchShards(boolean exhaustive) {
+        task.throwIfCancelled();
+        return session.scatter(shards, exhaustive, nodeShards -> createRequest(nodeShards, exhaustive))
                 .thenComposeAsync(
-                        responses -> {
-                            MergedResult result = mergeResponses(responses.stream()
-                                    .map(ReadSession.NodeResponse::response)
-                                    .toList());
-                            if (result == null && exhaustive) {
-                                throw new IllegalStateException(
-                                        "an exhaustive search of [" + search.indexName() + "] omitted results");
-                            }
-                            return result == null
-                                    ? executeSearch(true)
-                                    : CompletableFuture.completedFuture(createWriter(result));
-                        },
+                        responses -> mergeResponses(responses, exhaustive),
                         definition.aggregations().isEmpty() ? Runnable::run : task.getWorkers());
     }
 
-    /** Returns null if the result needs something that a node omitted. */
-    private @Nullable MergedResult mergeResponses(List<ShardSearchResponse> responses) {
-        long hitCount = 0;
-        boolean hitCountExact = true;
-        float maxScore = Float.NaN;
-        List<Hit> candidates = new ArrayList<>();
-        for (ShardSearchResponse response : responses) {
-            hitCount += response.hitCount();
-            hitCountExact &= response.hitCountExact();
-            maxScore = Float.isNaN(maxScore) || response.maxScore() > maxScore ? response.maxScore() : maxScore;
-            for (int i = 0; i < response.hitKeys().size(); i++) {
-                candidates.add(
-                        new Hit(response.hitKeys().get(i), response.hitJsons().get(i)));
-            }
-        }
-        if (!hitCountExact && hitCount <= definition.hitCountLimit()) {
-            return null;
-        }
-        candidates.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
-        List<byte[]> hits = new ArrayList<>();
-        for (int i = definition.from(); i < Math.min(candidates.size(), definition.from() + definition.size()); i++) {
-            byte[] json = candidates.get(i).json();
-            if (json.length == 0) {
-                return null;
-            }
-            hits.add(json);
-        }
-        if (definition.aggregations().isEmpty()) {
-            return new MergedResult(hitCount, maxScore, hits, null);
-        }
-        byte[] aggregations = renderAggregations(responses);
-        return aggregations == null ? null : new MergedResult(hitCount, maxScore, hits, aggregations);
+    private ShardSearchRequest createRequest(List<ShardId> nodeShards, boolean exhaustive) {
+        return new ShardSearchRequest(
+                task.getId(),
+                session.getWatermark(),
+                concreteIndexName,
+                nodeShards,
+                search.json(),
+                task.getNowMillis(),
+                exhaustive);
     }
 
-    /** Returns null as {@link #mergeResponses} does. The JSON can be far larger than the request and the partials. */
+    private CompletableFuture<ResponseWriter> mergeResponses(
+            List<ReadSession.NodeResponse<ShardSearchResponse>> responses, boolean exhaustive) {
+        HitPage page = new HitPage(responses, definition.from(), definition.size());
+        if (!page.isHitCountExact() && page.getHitCount() <= definition.hitCountLimit()) {
+            return repeatSearch(exhaustive);
+        }
+        if (definition.aggregations().isEmpty()) {
+            return completePage(page, null, exhaustive);
+        }
+        byte[] aggregations = renderAggregations(
+                responses.stream().map(ReadSession.NodeResponse::response).toList());
+        return aggregations == null ? repeatSearch(exhaustive) : completePage(page, aggregations, exhaustive);
+    }
+
+    /** Only the node that found a hit knows its address, so another replica has to search for it again. */
+    private CompletableFuture<ResponseWriter> completePage(
+            HitPage page, byte @Nullable [] aggregations, boolean exhaustive) {
+        if (page.isComplete()) {
+            return CompletableFuture.completedFuture(createWriter(
+                    new MergedResult(page.getHitCount(), page.getMaxScore(), page.getJsons(), aggregations)));
+        }
+        task.throwIfCancelled();
+        return watchLaterRound(session.callNodes(
+                        page.listFetches(nodeShards -> createRequest(nodeShards, true)),
+                        nodeShards -> createRequest(nodeShards, true)))
+                .thenCompose(responses -> {
+                    responses.forEach(node -> page.addFetchedHits(node.response()));
+                    if (page.isComplete()) {
+                        return completePage(page, aggregations, exhaustive);
+                    }
+                    responseByteCount.addAndGet(aggregations == null ? 0 : -aggregations.length);
+                    return repeatSearch(exhaustive);
+                });
+    }
+
+    private CompletableFuture<ResponseWriter> repeatSearch(boolean wasExhaustive) {
+        if (wasExhaustive) {
+            throw new IllegalStateException("an exhaustive search of [" + search.indexName() + "] omitted results");
+        }
+        task.countRepeat();
+        return watchLaterRound(searchShards(true));
+    }
+
+    private <T> CompletableFuture<T> watchLaterRound(CompletableFuture<T> round) {
+        return round.whenComplete((_, failure) -> {
+            if (failure != null) {
+                task.recordLaterRoundFailure();
+            }
+        });
+    }
+
+    /** Returns null if a node omitted a bucket that is needed. The JSON can be far larger than the partials. */
     private byte @Nullable [] renderAggregations(List<ShardSearchResponse> responses) {
         limits.checkFetchBytes(responseByteCount.get());
         ReservingOutput output = new ReservingOutput(byteCount -> {

@@ -169,6 +169,21 @@ class RegionReadTest {
     }
 
     @Test
+    void stopsRefusingSoonAfterColdNodesBecomeFast() {
+        nodeA.serviceTime = Duration.ofMillis(100);
+        nodeB.serviceTime = Duration.ofMillis(100);
+        region.startReads(1_000);
+        region.measureFor(Duration.ofSeconds(3));
+        assertThat(region.failureStatuses).isNotEmpty();
+
+        nodeA.serviceTime = Duration.ofMillis(1);
+        nodeB.serviceTime = Duration.ofMillis(1);
+        region.measureFor(Duration.ofMillis(500));
+        region.measureFor(Duration.ofSeconds(1));
+        assertThat(region.failureStatuses).isEmpty();
+    }
+
+    @Test
     void callsTheFewestNodesThatHoldAllShards() {
         List<String> nodes = List.of("a", "b", "c", "d");
         SimulatedReadRegion ring = new SimulatedReadRegion(

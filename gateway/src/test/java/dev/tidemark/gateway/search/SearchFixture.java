@@ -25,6 +25,7 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.gateway.read.ReadSession.NodeRequest;
 import dev.tidemark.gateway.read.ReadSession.NodeResponse;
 import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.index.IndexRole;
@@ -52,6 +53,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +81,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     final AtomicInteger openViewCount = new AtomicInteger();
     final AtomicInteger workerTaskCount = new AtomicInteger();
     final AtomicInteger exhaustiveRequestCount = new AtomicInteger();
+    final AtomicInteger fetchCount = new AtomicInteger();
     final List<ShardId> failedShards = new CopyOnWriteArrayList<>();
     final List<ShardId> verifiedShards = new CopyOnWriteArrayList<>();
 
@@ -87,6 +90,11 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     /** Runs on a search thread whenever it obtains a searcher. */
     volatile Runnable searcherHook = () -> {};
+
+    /** Runs before each fetch of omitted hits. */
+    volatile Runnable fetchHook = () -> {};
+
+    volatile boolean retriesOnce;
 
     private final Layout layout;
     private final Catalog catalog;
@@ -185,14 +193,16 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     public <T> CompletableFuture<ReadResult<T>> read(
             FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation) {
         ReadPoint point = new ReadPoint("eu", new Tick(WATERMARK, 1, 1), catalog, 12L, false);
-        return operation.apply(this).handle((value, failure) -> {
-            if (failure != null && !(Futures.unwrapFailure(failure) instanceof ApiException)) {
-                throw new AssertionError(failure);
-            }
-            return failure == null
-                    ? new ReadResult.Success<>(point, value)
-                    : new ReadResult.Failure<>(point, (ApiException) Futures.unwrapFailure(failure));
-        });
+        CompletableFuture<T> attempt = operation.apply(this);
+        return (retriesOnce ? attempt.exceptionallyCompose(_ -> operation.apply(this)) : attempt)
+                .handle((value, failure) -> {
+                    if (failure != null && !(Futures.unwrapFailure(failure) instanceof ApiException)) {
+                        throw new AssertionError(failure);
+                    }
+                    return failure == null
+                            ? new ReadResult.Success<>(point, value)
+                            : new ReadResult.Failure<>(point, (ApiException) Futures.unwrapFailure(failure));
+                });
     }
 
     @Override
@@ -230,8 +240,27 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
     }
 
+    @Override
+    public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
+            List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
+        fetchCount.addAndGet(requests.size());
+        List<CompletableFuture<NodeResponse<R>>> calls = requests.stream()
+                .map(request -> CompletableFuture.runAsync(fetchHook, Runnable::run)
+                        .thenCompose(_ -> callNode(request.request())
+                                .exceptionallyCompose(_ -> callNode(replacementFactory.apply(request.shards()))))
+                        .thenApply(response -> new NodeResponse<>("eu-1", request.shards(), response)))
+                .toList();
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Serves the segments of {@code other} from now on. */
+    void adoptSegments(SearchFixture other) {
+        Collections.copy(searchers, other.searchers);
+    }
+
     private <R> CompletableFuture<R> callNode(Request<R> request) {
-        if (request instanceof ShardSearchRequest search && search.exhaustive()) {
+        if (request instanceof ShardSearchRequest search && search.exhaustive() && search.fetch() == null) {
             exhaustiveRequestCount.incrementAndGet();
         }
         return endpoint.call(endpoint.getAddress(), Lane.REQUEST, request, Duration.ZERO);

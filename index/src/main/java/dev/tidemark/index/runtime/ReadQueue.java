@@ -1,6 +1,7 @@
 package dev.tidemark.index.runtime;
 
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.SendBatch;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -257,6 +258,7 @@ public final class ReadQueue {
     }
 
     private static void completeTasks(List<Task<?>> tasks) {
-        tasks.forEach(task -> Objects.requireNonNull(task.completion).run());
+        SendBatch.runBatched(() ->
+                tasks.forEach(task -> Objects.requireNonNull(task.completion).run()));
     }
 }

@@ -15,6 +15,7 @@ import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.SortParser;
 import dev.tidemark.index.search.sort.TopHitsCollector;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -31,11 +32,14 @@ final class NodeSearch {
     /** Standard deviations of margin around this node's expected share of the merged hits. */
     private static final double SHARE_MARGIN = 3.5;
 
-    /**
-     * The same for the hits that are fetched and sent. They cost more, so about 1% of the searches are repeated
-     * instead.
-     */
-    private static final double FETCH_MARGIN = 2.25;
+    /** The same for the hits that are sent at once. The gateway fetches any other; see journal/read-path.md. */
+    private static final double FETCH_MARGIN = 1;
+
+    /** A node sends no hit at once if it expects this many to be unused, which cost as much as a call that fetches. */
+    private static final int MAX_UNUSED_HIT_COUNT = 10;
+
+    /** A search that has taken this long sends all hits, because the tick could be released before a fetch. */
+    private static final Duration SLOW_SEARCH_TIME = Duration.ofMillis(500);
 
     private static final byte[] OMITTED_HIT = new byte[0];
 
@@ -93,6 +97,11 @@ final class NodeSearch {
     }
 
     private ShardSearchResponse executeQueries(QueryParser parser, Query query, Query hitQuery, HitOrder order) {
+        ShardSearchRequest.Fetch fetch = request.fetch();
+        if (fetch != null) {
+            List<byte[]> jsons = renderHits(HitAddresses.resolveHits(fetch, order, segments), order);
+            return new ShardSearchResponse(0, false, Float.NaN, fetch.hitKeys(), jsons, new byte[0], List.of());
+        }
         AggregationCollector aggregations = new AggregationCollector(
                 search.aggregations(),
                 new NodeAggregationContext(parser, this::getPlanner, limits, fetchBudget, deadline));
@@ -119,6 +128,7 @@ final class NodeSearch {
                 hits.getMaxScore(),
                 keys,
                 renderHits(candidates, order),
+                HitAddresses.encodeAddresses(share == 1 ? List.of() : candidates),
                 aggregations.exportPartials(share == 1, request.exhaustive()));
     }
 
@@ -145,7 +155,9 @@ final class NodeSearch {
 
     private long computeHitCountLimit() {
         long limit = search.hitCountLimit();
-        return limit <= 0 || limit == SearchDefinition.EXACT_HIT_COUNT ? limit : estimateShare(limit, SHARE_MARGIN);
+        return limit <= 0 || limit == SearchDefinition.EXACT_HIT_COUNT
+                ? limit
+                : Math.min(limit, estimateShare(limit, SHARE_MARGIN) + 1);
     }
 
     /**
@@ -160,12 +172,20 @@ final class NodeSearch {
             return margin > 0 ? hitCount : 0;
         }
         double deviation = Math.sqrt(hitCount * share * (1 - share));
-        return Math.clamp(Math.round(hitCount * share + margin * deviation + Math.signum(margin)), 0, hitCount);
+        return Math.clamp(Math.round(hitCount * share + margin * deviation), 0, hitCount);
     }
 
     private List<byte[]> renderHits(List<Candidate> candidates, HitOrder order) {
-        long firstRendered = estimateShare(search.from(), -SHARE_MARGIN);
+        long firstRendered = estimateShare(search.from(), -FETCH_MARGIN);
         long renderedEnd = estimateShare((long) search.from() + search.size(), FETCH_MARGIN);
+        if (share < 1 && !request.exhaustive()) {
+            if (deadline.hasElapsed(SLOW_SEARCH_TIME)) {
+                firstRendered = 0;
+                renderedEnd = candidates.size();
+            } else if (renderedEnd - firstRendered - search.size() * share > MAX_UNUSED_HIT_COUNT) {
+                renderedEnd = 0;
+            }
+        }
         List<byte[]> hits = new ArrayList<>(candidates.size());
         try (HitRenderer renderer = new HitRenderer(request.indexName(), search.hitFields(), order, segments)) {
             for (Candidate candidate : candidates) {

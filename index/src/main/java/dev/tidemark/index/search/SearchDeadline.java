@@ -23,6 +23,10 @@ final class SearchDeadline {
         }
     }
 
+    boolean hasElapsed(Duration duration) {
+        return clock.getNanoTime() - startNanos >= duration.toNanos();
+    }
+
     void cancel() {
         cancelled = true;
     }

@@ -3,6 +3,7 @@ package dev.tidemark.index.search;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.transport.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A search of those shards of one index that one node answers for.
@@ -11,7 +12,8 @@ import java.util.List;
  * @param body the JSON of a {@link SearchDefinition}
  * @param nowMillis the value of {@code now} in date math, the same on all nodes
  * @param exhaustive false lets the node omit hit contents, counts and buckets that the merged response is unlikely to
- *     need. The gateway detects when it does need them, and repeats the search with true.
+ *     need. The gateway detects when it does need them, and fetches the hits, or repeats the search with true.
+ * @param fetch if present, the node returns only these hits of its earlier response, and does not search again
  */
 public record ShardSearchRequest(
         long searchId,
@@ -20,8 +22,27 @@ public record ShardSearchRequest(
         List<ShardId> shards,
         byte[] body,
         long nowMillis,
-        boolean exhaustive)
+        boolean exhaustive,
+        @Nullable Fetch fetch)
         implements Request<ShardSearchResponse> {
+    /** Some of the keys and addresses of a {@link ShardSearchResponse}. */
+    public record Fetch(List<byte[]> hitKeys, byte[] hitAddresses) {}
+
+    public ShardSearchRequest(
+            long searchId,
+            long watermark,
+            String indexName,
+            List<ShardId> shards,
+            byte[] body,
+            long nowMillis,
+            boolean exhaustive) {
+        this(searchId, watermark, indexName, shards, body, nowMillis, exhaustive, null);
+    }
+
+    public ShardSearchRequest withFetch(Fetch newFetch) {
+        return new ShardSearchRequest(searchId, watermark, indexName, shards, body, nowMillis, true, newFetch);
+    }
+
     @Override
     public Class<ShardSearchResponse> getResponseType() {
         return ShardSearchResponse.class;

@@ -10,6 +10,7 @@ import java.util.List;
  * @param maxScore NaN if there is none
  * @param hitKeys of the best {@code from + size} hits, in order. A key is unique, and its unsigned byte order is the order of the hits.
  * @param hitJsons for each key, the element of the response's {@code hits} array; empty if the node omitted it
+ * @param hitAddresses the {@link HitAddresses} of all hits; may be empty if none is omitted
  */
 public record ShardSearchResponse(
         long hitCount,
@@ -17,4 +18,5 @@ public record ShardSearchResponse(
         float maxScore,
         List<byte[]> hitKeys,
         List<byte[]> hitJsons,
+        byte[] hitAddresses,
         List<PartialAggregate> aggregates) {}

@@ -1,6 +1,7 @@
 package dev.tidemark.transport.netty;
 
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.SendBatch;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -57,6 +58,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     private final Queue<QueuedFrame> queue = new ConcurrentLinkedQueue<>();
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private final Runnable drainRequester = this::requestDrain;
     private volatile @Nullable Channel channel;
     private volatile boolean closed;
     private long paddingFrameCount;
@@ -137,6 +139,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
             return;
         }
         queue.add(new QueuedFrame(frame, observer));
+        if (lane == Lane.REQUEST) {
+            SendBatch.requestFlush(drainRequester);
+        } else {
+            requestDrain();
+        }
+    }
+
+    private void requestDrain() {
         // The flags are read after the insertion and written before a drain, so no frame stays in the queue.
         Channel target = channel;
         if (closed) {

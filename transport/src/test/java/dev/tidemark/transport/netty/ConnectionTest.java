@@ -3,6 +3,7 @@ package dev.tidemark.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.SendBatch;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
@@ -39,6 +40,25 @@ class ConnectionTest {
         assertThat(connection.getUnsentBytes()).isBetween(3L << 20, 13L << 18);
     }
 
+    @Test
+    void writesTheFramesOfABatchTogether() {
+        Connection connection = createConnection(1 << 20);
+        EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
+        connection.attachChannel(channel);
+
+        SendBatch.runBatched(() -> {
+            for (int index = 0; index < 3; index++) {
+                connection.enqueueFrame(Frame.PING, events::add);
+                channel.runPendingTasks();
+            }
+        });
+        channel.runPendingTasks();
+
+        assertThat(channel.outboundMessages()).hasSize(1);
+        assertThat(connection.getUnsentBytes()).isZero();
+        channel.finishAndReleaseAll();
+    }
+
     private Connection createConnection(long maxUnsentBytes) {
         Connection.Listener listener = new Connection.Listener() {
             @Override
@@ -51,7 +71,7 @@ class ConnectionTest {
         };
         return new Connection(
                 "peer",
-                Lane.CONTROL,
+                Lane.REQUEST,
                 new Connection.Limits(1024, maxUnsentBytes),
                 listener,
                 new SimpleMeterRegistry().counter("sent"));

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -94,6 +95,25 @@ public final class HitOrder {
             }
         }
         return bytes;
+    }
+
+    /** The inverse of {@link #encodeKey}. */
+    public Object[] decodeKey(byte[] bytes) {
+        ByteBuffer key = ByteBuffer.wrap(bytes);
+        Object[] values = new Object[columns.length];
+        for (int i = 0; i < columns.length; i++) {
+            int inversionMask = columns[i].descending() ? -1 : 0;
+            if (columns[i] instanceof TermColumn) {
+                BytesRefBuilder term = new BytesRefBuilder();
+                for (int next = key.get() ^ inversionMask; next != 0; next = key.get() ^ inversionMask) {
+                    term.append((byte) (next - 1));
+                }
+                values[i] = term.get();
+            } else {
+                values[i] = key.getLong() ^ Long.MIN_VALUE ^ inversionMask;
+            }
+        }
+        return values;
     }
 
     /** Writes a hit's {@code sort} property, which hits in relevance order lack. */

@@ -1,0 +1,54 @@
+package dev.tidemark.index.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.index.ShardViews;
+import dev.tidemark.index.search.sort.HitOrder;
+import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.LeafReader;
+
+/**
+ * Encodes where hits are, so that a node can fetch them in a later request without keeping any state. An address is a
+ * segment index, a doc id and a score. It is valid for the same node, list of shards and watermark.
+ */
+public final class HitAddresses {
+    public static final int ADDRESS_BYTES = 2 * Integer.BYTES + Float.BYTES;
+
+    private HitAddresses() {}
+
+    static byte[] encodeAddresses(List<Candidate> hits) {
+        byte[] addresses = new byte[hits.size() * ADDRESS_BYTES];
+        ByteBuffer output = ByteBuffer.wrap(addresses);
+        hits.forEach(
+                hit -> output.putInt(hit.segmentIndex()).putInt(hit.docId()).putFloat(hit.score()));
+        return addresses;
+    }
+
+    /** Declines the request if a replica has opened the tick again with other segments, as after a restart. */
+    static List<Candidate> resolveHits(ShardSearchRequest.Fetch fetch, HitOrder order, List<Segment> segments) {
+        ByteBuffer input = ByteBuffer.wrap(fetch.hitAddresses());
+        List<Candidate> hits = new ArrayList<>(fetch.hitKeys().size());
+        for (byte[] key : fetch.hitKeys()) {
+            Candidate hit = new Candidate(input.getInt(), input.getInt(), input.getFloat(), order.decodeKey(key));
+            if (hit.segmentIndex() >= segments.size()
+                    || !hasSeqNo(segments.get(hit.segmentIndex()), hit.docId(), order.getSeqNo(hit.values()))) {
+                throw new ApiException(
+                        ShardViews.TICK_NOT_HELD_STATUS,
+                        "tick_not_held_exception",
+                        "the segments have changed since the search's first round");
+            }
+            hits.add(hit);
+        }
+        return hits;
+    }
+
+    private static boolean hasSeqNo(Segment segment, int docId, long seqNo) {
+        LeafReader reader = segment.data().getReader();
+        return docId < reader.maxDoc()
+                && ShardReadException.readShard(
+                        segment.view().getShard(), () -> new StoredDocuments(reader).readSeqNo(docId) == seqNo);
+    }
+}
