@@ -1,5 +1,6 @@
 package dev.tidemark.index.search;
 
+import dev.tidemark.index.search.aggregation.AggregationCache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.core.Json;
@@ -39,6 +40,7 @@ public final class SearchHarness implements ShardView {
             Json.MAPPER.readTree(new ListingIndex("listings").createIndexRequest(1, 0, Map.of()).body()), null, Settings.DEFAULTS);
     final ThreadEventLoop loop = new ThreadEventLoop("loop");
     final SegmentCache cache = new SegmentCache(700L << 20, Long.getLong("nativeMegabytes", 3500) << 20, Runnable::run, () -> 0);
+    final AggregationCache aggregationCache = new AggregationCache(Long.getLong("resultMegabytes", 0) << 20);
     LuceneSnapshot snapshot;
     CachedShard cachedShard;
 
@@ -113,7 +115,7 @@ public final class SearchHarness implements ShardView {
         try (FetchBudget budget = new FetchBudget(LIMITS, new Semaphore(1))) {
             List<Segment> segments = Segment.listSegments(views, cache, (_, failure) -> failure.printStackTrace());
             Json.BINARY_MAPPER.writeValueAsBytes(
-                    new NodeSearch(request, views, segments, LIMITS, new SearchDeadline(loop, LIMITS.timeout()), budget).executeSearch());
+                    new NodeSearch(request, views, segments, LIMITS, new SearchDeadline(loop, LIMITS.timeout()), budget, aggregationCache).executeSearch());
         }
     }
 

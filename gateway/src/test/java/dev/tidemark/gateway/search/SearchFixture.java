@@ -46,6 +46,7 @@ import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,6 +79,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     static final long WATERMARK = 1_000_000;
 
     final ReadOperations operations;
+    final MeterRegistry metrics;
     final AtomicInteger openViewCount = new AtomicInteger();
     final AtomicInteger workerTaskCount = new AtomicInteger();
     final AtomicInteger exhaustiveRequestCount = new AtomicInteger();
@@ -98,7 +100,9 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     private final Layout layout;
     private final Catalog catalog;
-    private final List<IndexSearcher> searchers = new ArrayList<>();
+    private volatile List<IndexSearcher> searchers = new ArrayList<>();
+    private final List<List<IndexSearcher>> searchersByTick = new ArrayList<>(List.of(searchers));
+    private final List<ShardWriter> writers = new ArrayList<>();
     private final List<ShardStorage> storages = new ArrayList<>();
     private final Path directory = Files.createTempDirectory("search-fixture");
     private final LocalEndpoint endpoint = new LocalEndpoint();
@@ -138,6 +142,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 loop,
                 random,
                 simulated.metrics());
+        metrics = context.metrics();
         service = ShardSearchService.start(
                 context, this, IndexRole.createScheduler(context).getReadQueue());
         operations = new ReadOperations(context, this, task -> {
@@ -158,6 +163,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         storages.add(storage);
         storage.loadCommits();
         ShardWriter writer = storage.openWriter(null);
+        writers.add(writer);
         int backfillCount = puts.size() - random.nextInt(puts.size() / 16, puts.size() / 8 + 1);
         for (int i = 0; i < backfillCount; i++) {
             writer.applyRecord(puts.get(i), ShardWriter.Mode.BACKFILL);
@@ -171,6 +177,25 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
             writer.applyRecord(put, ShardWriter.Mode.LIVE);
         }
         return ((LuceneSnapshot) writer.openSnapshot()).getSearcher();
+    }
+
+    /** Applies {@code puts} as the next tick, which searches then read. */
+    void applyTick(List<Put> puts) throws IOException {
+        for (Put put : puts) {
+            writers.get(HashRange.findShard(HashRange.hashId(put.id()), writers.size()))
+                    .applyRecord(put, ShardWriter.Mode.LIVE);
+        }
+        List<IndexSearcher> opened = new ArrayList<>();
+        for (ShardWriter writer : writers) {
+            opened.add(((LuceneSnapshot) writer.openSnapshot()).getSearcher());
+        }
+        searchersByTick.add(opened);
+        searchers = opened;
+    }
+
+    /** Makes searches read an earlier tick. The constructor's is 0. */
+    void selectTick(int tick) {
+        searchers = searchersByTick.get(tick);
     }
 
     List<LeafReader> listSegments() {

@@ -10,8 +10,8 @@ final class FetchBudget implements AutoCloseable {
     private static final long LARGE_FETCH_BYTES = 1 << 20;
     private static final long LARGE_BUCKET_COUNT = 20_000;
 
-    /** An estimate for a map entry, its key, and the bucket with its accumulators. */
-    private static final long HEAP_BYTES_PER_BUCKET = 200;
+    /** An estimate for the arrays of a bucket, half full, and for its export. */
+    private static final long HEAP_BYTES_PER_BUCKET = 75;
 
     /** A response is copied about three times. */
     private static final int HEAP_BYTES_PER_FETCHED_BYTE = 3;

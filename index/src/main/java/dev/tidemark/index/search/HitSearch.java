@@ -1,6 +1,6 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.index.search.aggregation.AggregationCollector;
+import dev.tidemark.index.search.aggregation.AggregationPass;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.execution.BatchScorer;
@@ -48,15 +48,14 @@ final class HitSearch {
     }
 
     /** Every match is also passed to {@code aggregations}. */
-    void collectHits(@Nullable AggregationCollector aggregations) {
+    void collectHits(@Nullable AggregationPass aggregations) {
         for (int i = 0; i < segments.size(); i++) {
             int segmentIndex = i;
             CachedSegment segment = segments.get(i).data();
             readSegment(
                     i,
                     () -> new SegmentSearch(
-                                    segmentIndex,
-                                    aggregations == null ? null : aggregations.createLeafCollector(segment))
+                                    segmentIndex, aggregations == null ? null : aggregations.openSegment(segment))
                             .searchSegment());
         }
         selector.flushCandidates(this::readSegment);
@@ -87,12 +86,11 @@ final class HitSearch {
         private final int segmentIndex;
         private final CachedSegment segment;
         private final Plan plan;
-        private final AggregationCollector.@Nullable SegmentCollector aggregations;
+        private final AggregationPass.@Nullable SegmentCollector aggregations;
         private @Nullable BatchScorer scorer;
         private boolean counted;
 
-        SegmentSearch(int segmentIndex, AggregationCollector.@Nullable SegmentCollector aggregations)
-                throws IOException {
+        SegmentSearch(int segmentIndex, AggregationPass.@Nullable SegmentCollector aggregations) throws IOException {
             this.segmentIndex = segmentIndex;
             this.aggregations = aggregations;
             segment = segments.get(segmentIndex).data();

@@ -4,8 +4,8 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.ShardView;
-import dev.tidemark.index.search.aggregation.AggregationCollector;
-import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.aggregation.AggregationCache;
+import dev.tidemark.index.search.aggregation.AggregationPass;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.execution.QueryPlanner;
@@ -20,11 +20,9 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 
 /** One execution of a search, on one thread, over all the shards of it that this node answers for. */
@@ -47,6 +45,7 @@ final class NodeSearch {
     private final SearchLimits limits;
     private final SearchDeadline deadline;
     private final FetchBudget fetchBudget;
+    private final AggregationCache aggregationCache;
     private final Schema schema;
     private final SearchDefinition search;
     private final List<Segment> segments;
@@ -62,7 +61,9 @@ final class NodeSearch {
             List<Segment> segments,
             SearchLimits limits,
             SearchDeadline deadline,
-            FetchBudget fetchBudget) {
+            FetchBudget fetchBudget,
+            AggregationCache aggregationCache) {
+        this.aggregationCache = aggregationCache;
         this.fetchBudget = fetchBudget;
         this.request = request;
         this.limits = limits;
@@ -102,34 +103,33 @@ final class NodeSearch {
             List<byte[]> jsons = renderHits(HitAddresses.resolveHits(fetch, order, segments), order);
             return new ShardSearchResponse(0, false, Float.NaN, fetch.hitKeys(), jsons, new byte[0], List.of());
         }
-        AggregationCollector aggregations = new AggregationCollector(
-                search.aggregations(),
-                new NodeAggregationContext(parser, this::getPlanner, limits, fetchBudget, deadline));
-        boolean counted = !search.aggregations().isEmpty() && search.postFilter() == null;
+        NodeAggregations aggregations =
+                new NodeAggregations(parser, this::getPlanner, limits, fetchBudget, deadline, aggregationCache);
+        AggregationPass pass = search.aggregations().isEmpty() ? null : aggregations.createMatchPass(search, query);
+        boolean counted = pass != null && search.postFilter() == null;
         int capacity = search.size() == 0 ? 0 : search.from() + search.size();
         TopHitsCollector hits = new TopHitsCollector(
                 order,
                 capacity,
                 counted ? SearchDefinition.NO_HIT_COUNT : computeHitCountLimit(),
                 search.trackScores());
-        new HitSearch(segments, this::getPlanner, hitQuery, hits).collectHits(counted ? aggregations : null);
-        if (!search.aggregations().isEmpty() && !counted) {
-            collectAggregations(query, aggregations::createLeafCollector);
-        }
-        if (aggregations.hasGlobalAggregations()) {
-            collectAggregations(MatchAllDocsQuery.INSTANCE, aggregations::createGlobalCollector);
+        new HitSearch(segments, this::getPlanner, hitQuery, hits).collectHits(counted ? pass : null);
+        if (pass != null && !counted) {
+            aggregations.collectMatches(pass, segments);
         }
         List<Candidate> candidates = hits.listCandidates();
         List<byte[]> keys = new ArrayList<>(candidates.size());
         candidates.forEach(candidate -> keys.add(order.encodeKey(candidate.values())));
         return new ShardSearchResponse(
-                counted ? aggregations.getHitCount() : hits.getHitCount(),
+                pass != null && counted ? pass.getMatchCount() : hits.getHitCount(),
                 counted || !hits.isCountComplete(),
                 hits.getMaxScore(),
                 keys,
                 renderHits(candidates, order),
                 HitAddresses.encodeAddresses(share == 1 ? List.of() : candidates),
-                aggregations.exportPartials(share == 1, request.exhaustive()));
+                pass == null
+                        ? List.of()
+                        : aggregations.finishAggregations(search, pass, segments, share == 1, request.exhaustive()));
     }
 
     private QueryPlanner getPlanner(CachedShard shard) {
@@ -143,14 +143,6 @@ final class NodeSearch {
             }
         }
         return Objects.requireNonNull(planners.get(shard));
-    }
-
-    private void collectAggregations(
-            Query query, Function<CachedSegment, AggregationCollector.SegmentCollector> collectors) {
-        QueryPlans plans = new QueryPlans(this::getPlanner, query, false);
-        for (Segment segment : segments) {
-            segment.runRead(() -> plans.collectMatches(segment.data(), collectors.apply(segment.data())));
-        }
     }
 
     private long computeHitCountLimit() {

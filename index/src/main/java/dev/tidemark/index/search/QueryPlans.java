@@ -1,6 +1,6 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.index.search.aggregation.AggregationCollector;
+import dev.tidemark.index.search.aggregation.AggregationPass;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.execution.DocRange;
@@ -36,7 +36,7 @@ final class QueryPlans {
     }
 
     /** Passes all live matches in {@code segment} to {@code collector}, and finishes it. */
-    void collectMatches(CachedSegment segment, AggregationCollector.SegmentCollector collector) throws IOException {
+    void collectMatches(CachedSegment segment, AggregationPass.SegmentCollector collector) throws IOException {
         DocRange range = DocRange.ofSegment(segment);
         Matcher matcher = range.end() == 0 ? null : getPlan(segment).openMatcher(range, range.end(), 0);
         int[] docIds = Workspace.getCurrent().ints.acquireElement();

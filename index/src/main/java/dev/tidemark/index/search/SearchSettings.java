@@ -19,13 +19,13 @@ public final class SearchSettings {
 
     /** Aggregation buckets that one search holds in an index node's memory, before it selects the top ones. */
     public static final Setting<Integer> MAX_COLLECTED_BUCKETS =
-            Setting.ofInt("search.max_collected_buckets", 500_000, 1);
+            Setting.ofInt("search.max_collected_buckets", 2_000_000, 1);
 
     /** Bytes of documents and aggregations that one read returns. */
     public static final Setting<Long> MAX_FETCH_BYTES = Setting.ofBytes("search.max_fetch_bytes", "50mb");
 
-    public static final Setting<Double> CACHE_RATIO = Pool.SEARCH_CACHE.createSetting("search.cache_ratio");
     /** The share of the heap for copies of the doc values that searches use often. */
+    public static final Setting<Double> CACHE_RATIO = Pool.SEARCH_CACHE.createSetting("search.cache_ratio");
 
     /** The share of the memory outside the heap for copies of the postings that searches use often. */
     public static final Setting<Double> POSTINGS_CACHE_RATIO = Setting.ofRatio("search.postings_cache_ratio", 0.25);

@@ -13,11 +13,13 @@ import dev.tidemark.index.ShardView;
 import dev.tidemark.index.ShardViews;
 import dev.tidemark.index.runtime.ReadQueue;
 import dev.tidemark.index.search.ShardGetRequest.FoundDocuments;
+import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.CopyLeases;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
@@ -52,6 +54,7 @@ public final class ShardSearchService implements AutoCloseable {
     private final ExecutorService cacheBuilder = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("search-cache").daemon().factory());
     private final SegmentCache cache;
+    private final AggregationCache aggregationCache;
     private final Set<ActiveSearch> activeSearches = ConcurrentHashMap.newKeySet();
     private final Timer executionTimer;
     private final Counter rejectionCounter;
@@ -65,14 +68,20 @@ public final class ShardSearchService implements AutoCloseable {
         HeapBudget heap = context.getHeapBudget();
         largeFetchPermits = FetchBudget.createPermits(limits, heap.getBytes(Pool.LARGE_READS));
         this.readQueue = readQueue;
+        long cacheBytes = heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO);
+        long aggregationCacheBytes = cacheBytes / 8;
         cache = new SegmentCache(
-                heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO),
+                cacheBytes - aggregationCacheBytes,
                 (long) (computeNativeMemoryBytes() * context.settings().get(SearchSettings.POSTINGS_CACHE_RATIO)),
                 cacheBuilder,
                 context.loop()::getNanoTime);
         Gauge.builder("tidemark.search.cache.bytes", cache, SegmentCache::getUsedHeapBytes)
                 .register(context.metrics());
         Gauge.builder("tidemark.search.postings.cache.bytes", cache, SegmentCache::getUsedNativeBytes)
+                .register(context.metrics());
+        aggregationCache = new AggregationCache(aggregationCacheBytes);
+        FunctionCounter.builder(
+                        "tidemark.search.aggregation.cache.hits", aggregationCache, AggregationCache::getHitCount)
                 .register(context.metrics());
         executionTimer = context.metrics().timer("tidemark.search.execution");
         rejectionCounter = context.metrics().counter("tidemark.search.rejected");
@@ -133,7 +142,8 @@ public final class ShardSearchService implements AutoCloseable {
             FetchBudget budget) {
         try (CopyLeases.Lease _ = cache.openLease()) {
             List<Segment> segments = Segment.listSegments(views, cache, this::handleBuildFailure);
-            return new NodeSearch(request, views, segments, searchLimits, deadline, budget).executeSearch();
+            return new NodeSearch(request, views, segments, searchLimits, deadline, budget, aggregationCache)
+                    .executeSearch();
         }
     }
 

@@ -13,6 +13,7 @@ import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.index.ShardView;
 import dev.tidemark.index.memory.MemorySegment;
+import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.CopyLeases;
 import dev.tidemark.index.search.cache.SegmentCache;
 import java.io.IOException;
@@ -157,7 +158,15 @@ final class RandomShards implements AutoCloseable {
                 0, 0, "items", List.of(), body.replace('\'', '"').getBytes(UTF_8), 0, true);
         try (FetchBudget budget = new FetchBudget(LIMITS, new Semaphore(1));
                 CopyLeases.Lease _ = cache.openLease()) {
-            return new NodeSearch(request, views, listSegments(views, cache), LIMITS, deadline, budget).executeSearch();
+            return new NodeSearch(
+                            request,
+                            views,
+                            listSegments(views, cache),
+                            LIMITS,
+                            deadline,
+                            budget,
+                            new AggregationCache(0))
+                    .executeSearch();
         }
     }
 

@@ -2,19 +2,34 @@ package dev.tidemark.index.search.aggregation;
 
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** A parsed aggregation. Index nodes collect and export partial results; a gateway reduces them. Immutable. */
 public abstract sealed class Aggregation permits MetricAggregation, CountAggregation, BucketAggregation {
     final String name;
 
+    /** The JSON that this was parsed from. Only the parser sets it. */
+    JsonNode source = MissingNode.getInstance();
+
     Aggregation(String name) {
         this.name = name;
+    }
+
+    /** Returns whether this takes all documents instead of the matches. */
+    public boolean isGlobal() {
+        return false;
     }
 
     /** Returns the prefix of the result's name under {@code typed_keys}. */
     abstract String getTypeName();
 
-    abstract Aggregator createAggregator(AggregationContext context);
+    /** Returns whether the aggregator can save, add and subtract a {@link SegmentResult}. */
+    boolean isCacheable() {
+        return true;
+    }
+
+    abstract Aggregator createAggregator(AggregatorTree tree);
 
     /** Writes the properties of the result. */
     abstract void writeResult(PartialRows partials, AggregationReducer reducer);

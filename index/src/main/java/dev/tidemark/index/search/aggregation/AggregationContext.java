@@ -9,10 +9,13 @@ import tools.jackson.databind.JsonNode;
 public interface AggregationContext {
     Query parseQuery(JsonNode query);
 
+    /** The filter also retains deleted documents that match. */
     CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException;
 
-    /** Counts buckets against the search's limit. May block or throw. */
-    void addBuckets(long bucketCount);
+    int getMaxBucketCount();
+
+    /** Reports the memory of new buckets. May block. */
+    void reserveBuckets(long bucketCount);
 
     /** Counts the bytes of terms that are about to be copied against the search's limit. May block or throw. */
     void addBytes(long byteCount);

@@ -104,6 +104,7 @@ public final class AggregationParser {
                     "aggregation [" + name + "] of type [" + type + "] cannot have sub-aggregations");
         }
         parameters.rejectUnreadKeys();
+        aggregation.source = json;
         return aggregation;
     }
 

@@ -19,6 +19,24 @@ sealed interface Aggregator permits MetricAggregator, CountAggregator, BucketAgg
     /** Must follow the last block of a segment. */
     void finishSegment();
 
+    /** This and the next two methods need {@link Aggregation#isCacheable}. */
+    default SegmentResult saveResult() {
+        throw new UnsupportedOperationException();
+    }
+
+    /** Adds a saved result. {@code parents} has the ordinal here of each of its parent buckets. */
+    default void addResult(SegmentResult result, int[] parents) {
+        throw new UnsupportedOperationException();
+    }
+
+    /**
+     * Returns {@code result} without the documents that were collected here, which it must contain. Returns null if that
+     * cannot be computed exactly. {@code parents} has the ordinal here of each of its parent buckets, or -1.
+     */
+    default @Nullable SegmentResult subtractFrom(SegmentResult result, int[] parents) {
+        throw new UnsupportedOperationException();
+    }
+
     /**
      * Returns the result whose rows are the buckets with the ordinals {@code parents}.
      *

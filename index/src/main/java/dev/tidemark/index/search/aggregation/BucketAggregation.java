@@ -37,6 +37,18 @@ abstract sealed class BucketAggregation extends Aggregation
         this.children = children;
     }
 
+    abstract KeySource createKeySource(KeySources sources);
+
+    @Override
+    final boolean isCacheable() {
+        return children.stream().allMatch(Aggregation::isCacheable);
+    }
+
+    @Override
+    final Aggregator createAggregator(AggregatorTree tree) {
+        return new BucketAggregator(this, tree);
+    }
+
     /** Selects among the {@code ordinals} of one parent bucket. See {@link Aggregator#exportPartial} for the flags. */
     Selection selectBuckets(Buckets buckets, int[] ordinals, boolean complete, boolean exhaustive) {
         return new Selection(ordinals, 0, 0);

@@ -14,11 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class BucketAggregator implements Aggregator {
     private final BucketAggregation aggregation;
     private final BucketAggregation.KeySource keySource;
-
-    /** Null unless the keys stand for terms. */
-    private final @Nullable TermKeys termKeys;
-
-    private final AggregationContext context;
+    private final AggregatorTree tree;
     private final List<Aggregator> children;
     private final BucketTable table = new BucketTable();
     private long[] docCounts = new long[0];
@@ -33,17 +29,12 @@ final class BucketAggregator implements Aggregator {
     private final int[] ordinals = new int[RowBlock.CAPACITY];
     private final int[] scratch = new int[RowBlock.CAPACITY];
 
-    BucketAggregator(
-            BucketAggregation aggregation,
-            BucketAggregation.KeySource keySource,
-            @Nullable TermKeys termKeys,
-            AggregationContext context) {
+    BucketAggregator(BucketAggregation aggregation, AggregatorTree tree) {
         this.aggregation = aggregation;
-        this.keySource = keySource;
-        this.termKeys = termKeys;
-        this.context = context;
+        this.tree = tree;
+        keySource = tree.keySources.getKeySource(aggregation);
         children = aggregation.children.stream()
-                .map(child -> child.createAggregator(context))
+                .map(child -> child.createAggregator(tree))
                 .toList();
     }
 
@@ -62,7 +53,7 @@ final class BucketAggregator implements Aggregator {
 
     private void countKeys() throws IOException {
         // One document can be in very many buckets.
-        context.checkDeadline();
+        tree.context.checkDeadline();
         int count = keys.count;
         assignOrdinals(blockParents == null ? null : selectRows(blockParents), keys.values, count, ordinals);
         boolean singleBucket = table.bucketCount == 1;
@@ -86,7 +77,7 @@ final class BucketAggregator implements Aggregator {
         table.assignOrdinals(parents, bucketKeys, count, result);
         if (table.bucketCount > previousCount) {
             // Each sub-aggregation's state takes about as much memory as a bucket.
-            context.addBuckets((table.bucketCount - previousCount) * (1L + children.size()));
+            tree.addBuckets((table.bucketCount - previousCount) * (1L + children.size()));
             if (table.bucketCount > docCounts.length) {
                 docCounts = Arrays.copyOf(docCounts, table.keys.length);
             }
@@ -108,8 +99,64 @@ final class BucketAggregator implements Aggregator {
     }
 
     @Override
+    public SegmentResult saveResult() {
+        return new SegmentResult(
+                table.hasOnlyParentZero() ? null : Arrays.copyOf(table.parents, table.bucketCount),
+                new CompactLongs(table.keys, table.bucketCount),
+                new CompactLongs(docCounts, table.bucketCount),
+                new double[0],
+                children.stream().map(Aggregator::saveResult).toList());
+    }
+
+    @Override
+    public void addResult(SegmentResult result, int[] parents) {
+        int bucketCount = result.keys().getLength();
+        int[] childParents = new int[children.isEmpty() ? 0 : bucketCount];
+        for (int start = 0; start < bucketCount; start += RowBlock.CAPACITY) {
+            int count = Math.min(RowBlock.CAPACITY, bucketCount - start);
+            for (int i = 0; i < count; i++) {
+                scratch[i] = parents[result.getParent(start + i)];
+                keys.values[i] = result.keys().getValue(start + i);
+            }
+            assignOrdinals(scratch, keys.values, count, ordinals);
+            for (int i = 0; i < count; i++) {
+                docCounts[ordinals[i]] += result.counts().getValue(start + i);
+            }
+            if (!children.isEmpty()) {
+                System.arraycopy(ordinals, 0, childParents, start, count);
+            }
+        }
+        for (int i = 0; i < children.size(); i++) {
+            children.get(i).addResult(result.children().get(i), childParents);
+        }
+    }
+
+    @Override
+    public @Nullable SegmentResult subtractFrom(SegmentResult result, int[] parents) {
+        long[] remainingCounts = new long[result.keys().getLength()];
+        int[] childParents = new int[remainingCounts.length];
+        for (int i = 0; i < remainingCounts.length; i++) {
+            int ordinal = table.findOrdinal(
+                    parents[result.getParent(i)], result.keys().getValue(i));
+            remainingCounts[i] = result.counts().getValue(i) - (ordinal < 0 ? 0 : docCounts[ordinal]);
+            childParents[i] = ordinal;
+        }
+        List<SegmentResult> childResults = SegmentResult.createResults(
+                children.size(),
+                i -> children.get(i).subtractFrom(result.children().get(i), childParents));
+        return childResults == null
+                ? null
+                : new SegmentResult(
+                        result.parents(),
+                        result.keys(),
+                        new CompactLongs(remainingCounts, remainingCounts.length),
+                        result.statistics(),
+                        childResults);
+    }
+
+    @Override
     public PartialAggregate exportPartial(int[] parents, boolean complete, boolean exhaustive) {
-        LongFunction<BytesRef> termLookup = termKeys == null ? null : termKeys.createTermLookup();
+        LongFunction<BytesRef> termLookup = keySource instanceof TermKeys termKeys ? termKeys.createTermLookup() : null;
         Buckets buckets = new Buckets(table.keys, docCounts, termLookup);
         int[][] ordinalsByRow = groupByParent(parents);
         int[] bucketOffsets = new int[parents.length + 1];
@@ -144,12 +191,12 @@ final class BucketAggregator implements Aggregator {
                         .toList());
     }
 
-    /** Returns for each of {@code parents} the ordinals of its buckets. */
+    /** Returns for each of {@code parents} the ordinals of its buckets, without those that deletions have emptied. */
     private int[][] groupByParent(int[] parents) {
         int parentCount = Arrays.stream(parents).max().orElse(-1) + 1;
         int[] remainingCounts = new int[parentCount];
         for (int ordinal = 0; ordinal < table.bucketCount; ordinal++) {
-            if (table.parents[ordinal] < parentCount) {
+            if (table.parents[ordinal] < parentCount && docCounts[ordinal] > 0) {
                 remainingCounts[table.parents[ordinal]]++;
             }
         }
@@ -161,7 +208,7 @@ final class BucketAggregator implements Aggregator {
         }
         for (int ordinal = table.bucketCount - 1; ordinal >= 0; ordinal--) {
             int parent = table.parents[ordinal];
-            if (parent < parentCount && byParent[parent] != null) {
+            if (parent < parentCount && byParent[parent] != null && docCounts[ordinal] > 0) {
                 byParent[parent][--remainingCounts[parent]] = ordinal;
             }
         }
@@ -173,7 +220,7 @@ final class BucketAggregator implements Aggregator {
         for (long key : bucketKeys) {
             byteCount += termLookup.apply(key).length;
         }
-        context.addBytes(byteCount);
+        tree.context.addBytes(byteCount);
         byte[] bytes = new byte[Math.toIntExact(byteCount)];
         int[] offsets = new int[bucketKeys.length + 1];
         for (int i = 0; i < bucketKeys.length; i++) {

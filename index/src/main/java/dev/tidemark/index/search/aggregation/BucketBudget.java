@@ -3,17 +3,17 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.core.ApiException;
 
 /** Counts the buckets of one search against a setting. Not thread-safe. */
-public final class BucketBudget {
+final class BucketBudget {
     private final String settingKey;
     private final int maxCount;
     private long count;
 
-    public BucketBudget(String settingKey, int maxCount) {
+    BucketBudget(String settingKey, int maxCount) {
         this.settingKey = settingKey;
         this.maxCount = maxCount;
     }
 
-    public void addBuckets(long addedCount) {
+    void addBuckets(long addedCount) {
         checkCapacity(addedCount);
         count += addedCount;
     }

@@ -73,6 +73,15 @@ final class BucketTable {
         }
     }
 
+    /** Returns -1 if there is no such bucket. */
+    int findOrdinal(int parent, long key) {
+        return hashSlots[findSlot(parent, key)] - 1;
+    }
+
+    boolean hasOnlyParentZero() {
+        return parentCount <= 1;
+    }
+
     private int findSlot(int parent, long key) {
         int mask = hashSlots.length - 1;
         int slot = BitMixer.mixPhi(key + parent * 0xC2B2AE3D27D4EB4FL + (key >>> 32)) & mask;

@@ -51,8 +51,13 @@ final class CountAggregation extends Aggregation {
     }
 
     @Override
-    Aggregator createAggregator(AggregationContext context) {
-        return new CountAggregator(this, context);
+    boolean isCacheable() {
+        return false;
+    }
+
+    @Override
+    Aggregator createAggregator(AggregatorTree tree) {
+        return new CountAggregator(this, tree);
     }
 
     @Override

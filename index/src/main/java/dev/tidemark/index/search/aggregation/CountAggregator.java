@@ -27,7 +27,7 @@ final class CountAggregator implements Aggregator {
     private static final Long MISSING_ORDINAL = -1L;
 
     private final CountAggregation aggregation;
-    private final AggregationContext context;
+    private final AggregatorTree tree;
     private final RowBlock values = new RowBlock(this::addValues);
     private final IntObjectHashMap<HashSample> samples = new IntObjectHashMap<>();
     private long[] counts = new long[0];
@@ -40,9 +40,9 @@ final class CountAggregator implements Aggregator {
     private final LongObjectHashMap<long[]> hashesByBlock = new LongObjectHashMap<>();
     private int countedBlockCount;
 
-    CountAggregator(CountAggregation aggregation, AggregationContext context) {
+    CountAggregator(CountAggregation aggregation, AggregatorTree tree) {
         this.aggregation = aggregation;
-        this.context = context;
+        this.tree = tree;
     }
 
     @Override
@@ -78,7 +78,7 @@ final class CountAggregator implements Aggregator {
                             .addHash(BitMixer.mix64(
                                     aggregation.keyword ? hashOrdinal(values.values[i]) : values.values[i]))
                     && ++hashCount % HASHES_PER_BUCKET == 0) {
-                context.addBuckets(1);
+                tree.addBuckets(1);
             }
         }
     }
@@ -110,7 +110,7 @@ final class CountAggregator implements Aggregator {
             hashesByBlock.put(block, hashes);
             if (hashesByBlock.size() > countedBlockCount) {
                 countedBlockCount++;
-                context.addBuckets(TERMS_PER_BLOCK / HASHES_PER_BUCKET);
+                tree.addBuckets(TERMS_PER_BLOCK / HASHES_PER_BUCKET);
             }
         }
         return hashes[(int) (ordinal % TERMS_PER_BLOCK)];

@@ -67,8 +67,8 @@ final class DateHistogramAggregation extends BucketAggregation {
     }
 
     @Override
-    Aggregator createAggregator(AggregationContext context) {
-        return new BucketAggregator(this, this::openSegment, null, context);
+    KeySource createKeySource(KeySources sources) {
+        return this::openSegment;
     }
 
     private KeyReader openSegment(CachedSegment segment) throws IOException {

@@ -53,8 +53,8 @@ final class FiltersAggregation extends BucketAggregation {
     }
 
     @Override
-    Aggregator createAggregator(AggregationContext context) {
-        return new BucketAggregator(this, new FilterKeys(context), null, context);
+    KeySource createKeySource(KeySources sources) {
+        return new FilterKeys(sources);
     }
 
     /** Applies one filter at a time to a block, and then lists the matches by row, as sub-aggregations need them. */
@@ -68,9 +68,9 @@ final class FiltersAggregation extends BucketAggregation {
         /** For each row, a bit for each filter. */
         private final long[] matchBits = new long[RowBlock.CAPACITY * wordsPerRow];
 
-        FilterKeys(AggregationContext context) {
-            this.context = context;
-            queries = filters.stream().map(context::parseQuery).toList();
+        FilterKeys(KeySources sources) {
+            context = sources.context;
+            queries = filters.stream().map(sources::parseFilter).toList();
         }
 
         @Override

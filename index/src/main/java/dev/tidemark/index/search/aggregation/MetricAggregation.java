@@ -24,7 +24,7 @@ final class MetricAggregation extends Aggregation {
     }
 
     @Override
-    Aggregator createAggregator(AggregationContext context) {
+    Aggregator createAggregator(AggregatorTree tree) {
         return new MetricAggregator(input);
     }
 

@@ -4,6 +4,7 @@ import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The statistics of a field's values in each parent bucket. */
@@ -55,6 +56,45 @@ final class MetricAggregator implements Aggregator {
     @Override
     public void finishSegment() {
         reader = null;
+    }
+
+    @Override
+    public SegmentResult saveResult() {
+        return new SegmentResult(
+                null,
+                new CompactLongs(counts, 0),
+                new CompactLongs(counts, counts.length),
+                statistics.clone(),
+                List.of());
+    }
+
+    @Override
+    public void addResult(SegmentResult result, int[] parents) {
+        growArrays(parents, parents.length);
+        for (int i = 0; i < Math.min(parents.length, result.counts().getLength()); i++) {
+            counts[parents[i]] += result.counts().getValue(i);
+            Statistics.addSet(statistics, parents[i], result.statistics(), i);
+        }
+    }
+
+    @Override
+    public @Nullable SegmentResult subtractFrom(SegmentResult result, int[] parents) {
+        growArrays(parents, parents.length);
+        long[] remainingCounts =
+                new long[Math.min(parents.length, result.counts().getLength())];
+        double[] remaining = Statistics.growArray(new double[0], remainingCounts.length);
+        for (int i = 0; i < remainingCounts.length; i++) {
+            long removedCount = parents[i] < 0 ? 0 : counts[parents[i]];
+            remainingCounts[i] = result.counts().getValue(i) - removedCount;
+            if (remainingCounts[i] > 0) {
+                Statistics.addSet(remaining, i, result.statistics(), i);
+                if (removedCount > 0 && !Statistics.trySubtractSet(remaining, i, statistics, parents[i])) {
+                    return null;
+                }
+            }
+        }
+        return new SegmentResult(
+                null, result.keys(), new CompactLongs(remainingCounts, remainingCounts.length), remaining, List.of());
     }
 
     @Override

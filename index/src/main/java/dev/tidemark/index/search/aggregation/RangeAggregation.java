@@ -49,8 +49,8 @@ final class RangeAggregation extends BucketAggregation {
     }
 
     @Override
-    Aggregator createAggregator(AggregationContext context) {
-        return new BucketAggregator(this, new RangeKeys(input, ranges), null, context);
+    KeySource createKeySource(KeySources sources) {
+        return new RangeKeys(input, ranges);
     }
 
     @Override

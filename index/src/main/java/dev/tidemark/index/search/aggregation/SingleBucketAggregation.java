@@ -17,7 +17,8 @@ final class SingleBucketAggregation extends BucketAggregation {
         this.filter = filter;
     }
 
-    boolean isGlobal() {
+    @Override
+    public boolean isGlobal() {
         return filter == null;
     }
 
@@ -27,16 +28,15 @@ final class SingleBucketAggregation extends BucketAggregation {
     }
 
     @Override
-    Aggregator createAggregator(AggregationContext context) {
-        Query query = filter == null ? null : context.parseQuery(filter);
+    KeySource createKeySource(KeySources sources) {
+        Query query = filter == null ? null : sources.parseFilter(filter);
         int[] buffer = RowFilter.createBuffer();
-        KeySource keySource = segment -> {
-            RowFilter rowFilter =
-                    new RowFilter(query == null ? (_, count) -> count : context.openFilter(query, segment), buffer);
+        return segment -> {
+            RowFilter rowFilter = new RowFilter(
+                    query == null ? (_, count) -> count : sources.context.openFilter(query, segment), buffer);
             // No one else writes the keys' values, so they stay 0.
             return (docIds, count, keys) -> keys.count = rowFilter.selectRows(docIds, count, keys.rows);
         };
-        return new BucketAggregator(this, keySource, null, context);
     }
 
     @Override

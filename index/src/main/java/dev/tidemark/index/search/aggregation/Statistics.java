@@ -43,6 +43,19 @@ final class Statistics {
         statistics[offset + MAX] = Math.max(statistics[offset + MAX], source[sourceOffset + MAX]);
     }
 
+    /** Removes a subset from a set. Returns false instead if the subset has one of the set's extremes, or a sum has overflowed. */
+    static boolean trySubtractSet(double[] statistics, int index, double[] subset, int subsetIndex) {
+        int offset = index * LENGTH;
+        int subsetOffset = subsetIndex * LENGTH;
+        if (subset[subsetOffset + MIN] <= statistics[offset + MIN]
+                || subset[subsetOffset + MAX] >= statistics[offset + MAX]) {
+            return false;
+        }
+        addToSum(statistics, offset, -subset[subsetOffset + SUM]);
+        statistics[offset + SUM_ERROR] -= subset[subsetOffset + SUM_ERROR];
+        return Double.isFinite(statistics[offset + SUM_ERROR]);
+    }
+
     /** The TwoSum algorithm, which yields the exact rounding error of an addition without a branch. */
     private static void addToSum(double[] statistics, int offset, double value) {
         double previous = statistics[offset + SUM];

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Converts the ordinals of a keyword field to bucket keys, for one search. A key is the term's number in the node's
  * {@link TermNumbering}; a term without one gets a negative key that only this search knows. Not thread-safe.
  */
-final class TermKeys {
+final class TermKeys implements BucketAggregation.KeySource {
     /** A lookup decompresses a block of 64 terms, which costs about as much as decoding this many in order. */
     private static final int TERMS_PER_LOOKUP = 16;
 
@@ -72,7 +72,12 @@ final class TermKeys {
         return key -> key >= 0 ? shared.getTerm((int) key) : own.getTerm((int) ~key);
     }
 
-    BucketAggregation.KeyReader openSegment(CachedSegment segment) throws IOException {
+    boolean hasPrivateKeys() {
+        return privateTerms.getTermCount() > 0;
+    }
+
+    @Override
+    public BucketAggregation.KeyReader openSegment(CachedSegment segment) throws IOException {
         ValueReader reader = new ValueReader(segment, fieldName, true, missingKey == null ? null : MISSING_ORDINAL);
         Dictionary dictionary = new Dictionary(segment.getReader());
         if (reader.isSingleValued()) {

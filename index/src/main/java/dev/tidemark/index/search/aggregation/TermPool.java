@@ -20,6 +20,10 @@ final class TermPool {
         return new TermList(bytes, offsets);
     }
 
+    int getTermCount() {
+        return termCount;
+    }
+
     long getHeapBytes() {
         return bytes.length + ((long) offsets.length + hashSlots.length) * Integer.BYTES;
     }

@@ -124,12 +124,10 @@ final class TermsAggregation extends BucketAggregation {
     }
 
     @Override
-    Aggregator createAggregator(AggregationContext context) {
-        if (numericInput == null) {
-            TermKeys keys = new TermKeys(TermNumbering.ofField(fieldName), fieldName, missingTerm, context::addBytes);
-            return new BucketAggregator(this, keys::openSegment, keys, context);
-        }
-        return new BucketAggregator(this, segment -> createKeyReader(numericInput.openReader(segment)), null, context);
+    KeySource createKeySource(KeySources sources) {
+        return numericInput == null
+                ? sources.createTermKeys(fieldName, missingTerm)
+                : segment -> createKeyReader(numericInput.openReader(segment));
     }
 
     private static KeyReader createKeyReader(ValueReader reader) {

@@ -114,7 +114,8 @@ public final class CachedSegment {
         return retainedCount;
     }
 
-    long @Nullable [] getLiveWords() {
+    /** Returns the bits of the live documents, which the caller must not modify; null if none is deleted. */
+    public long @Nullable [] getLiveWords() {
         return liveWords;
     }
 

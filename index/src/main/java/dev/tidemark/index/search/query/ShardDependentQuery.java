@@ -2,6 +2,7 @@ package dev.tidemark.index.search.query;
 
 import java.io.IOException;
 import java.util.stream.Stream;
+import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
@@ -21,6 +22,28 @@ public final class ShardDependentQuery extends Query {
 
     ShardDependentQuery(Expansion expansion) {
         this.expansion = expansion;
+    }
+
+    /** Returns whether other documents of the shard, through its terms or statistics, can decide if one matches {@code query}. */
+    public static boolean hasShardDependentMatches(Query query) {
+        var visitor = new QueryVisitor() {
+            boolean dependent;
+
+            @Override
+            public void visitLeaf(Query leaf) {
+                dependent |= leaf instanceof ShardDependentQuery expanded
+                        && !(expanded.expansion instanceof CrossFieldTerms);
+            }
+
+            @Override
+            public QueryVisitor getSubVisitor(Occur occur, Query parent) {
+                dependent |= parent instanceof FunctionScoreQuery function
+                        && function.getFormula().hasMinScore();
+                return this;
+            }
+        };
+        query.visit(visitor);
+        return visitor.dependent;
     }
 
     Expansion getExpansion() {

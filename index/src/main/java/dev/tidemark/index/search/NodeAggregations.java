@@ -1,0 +1,130 @@
+package dev.tidemark.index.search;
+
+import dev.tidemark.index.search.aggregation.Aggregation;
+import dev.tidemark.index.search.aggregation.AggregationCache;
+import dev.tidemark.index.search.aggregation.AggregationContext;
+import dev.tidemark.index.search.aggregation.AggregationPass;
+import dev.tidemark.index.search.aggregation.PartialAggregate;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.CachedShard;
+import dev.tidemark.index.search.execution.DocRange;
+import dev.tidemark.index.search.execution.Matcher;
+import dev.tidemark.index.search.execution.QueryPlanner;
+import dev.tidemark.index.search.query.QueryParser;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import tools.jackson.databind.JsonNode;
+
+/** The aggregations of one search on an index node: a pass over the matches, and one for {@code global}. Not thread-safe. */
+final class NodeAggregations implements AggregationContext {
+    private final QueryParser parser;
+    private final Function<CachedShard, QueryPlanner> planners;
+    private final SearchLimits limits;
+    private final FetchBudget fetchBudget;
+    private final SearchDeadline deadline;
+    private final AggregationCache cache;
+    private final IdentityHashMap<Query, QueryPlans> plans = new IdentityHashMap<>(4);
+
+    NodeAggregations(
+            QueryParser parser,
+            Function<CachedShard, QueryPlanner> planners,
+            SearchLimits limits,
+            FetchBudget fetchBudget,
+            SearchDeadline deadline,
+            AggregationCache cache) {
+        this.parser = parser;
+        this.planners = planners;
+        this.limits = limits;
+        this.fetchBudget = fetchBudget;
+        this.deadline = deadline;
+        this.cache = cache;
+    }
+
+    /** Returns the pass that must be given the matches of {@code query}, which is that of {@code search}. */
+    AggregationPass createMatchPass(SearchDefinition search, Query query) {
+        return new AggregationPass(
+                query, String.valueOf(search.query()), selectAggregations(search, false), this, cache);
+    }
+
+    void collectMatches(AggregationPass pass, List<Segment> segments) {
+        for (Segment segment : segments) {
+            segment.runRead(() -> {
+                AggregationPass.SegmentCollector collector = pass.openSegment(segment.data());
+                if (collector != null) {
+                    getPlans(pass.getQuery()).collectMatches(segment.data(), collector);
+                }
+            });
+        }
+    }
+
+    /**
+     * Collects the {@code global} aggregations, and returns one result per aggregation.
+     *
+     * @param complete whether the node reads every shard
+     */
+    List<PartialAggregate> finishAggregations(
+            SearchDefinition search,
+            AggregationPass matchPass,
+            List<Segment> segments,
+            boolean complete,
+            boolean exhaustive) {
+        List<Aggregation> globals = selectAggregations(search, true);
+        AggregationPass globalPass = matchPass;
+        if (!globals.isEmpty()) {
+            globalPass = new AggregationPass(MatchAllDocsQuery.INSTANCE, "", globals, this, cache);
+            collectMatches(globalPass, segments);
+        }
+        List<PartialAggregate> partials = new ArrayList<>();
+        for (Aggregation aggregation : search.aggregations()) {
+            partials.add(
+                    (aggregation.isGlobal() ? globalPass : matchPass).exportPartial(aggregation, complete, exhaustive));
+        }
+        return partials;
+    }
+
+    private static List<Aggregation> selectAggregations(SearchDefinition search, boolean global) {
+        return search.aggregations().stream()
+                .filter(aggregation -> aggregation.isGlobal() == global)
+                .toList();
+    }
+
+    private QueryPlans getPlans(Query query) {
+        return plans.computeIfAbsent(query, _ -> new QueryPlans(planners, query, false));
+    }
+
+    @Override
+    public Query parseQuery(JsonNode query) {
+        return parser.parseQuery(query);
+    }
+
+    @Override
+    public CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException {
+        Matcher matcher = getPlans(query).getPlan(segment).openMatcher(DocRange.ofSegment(segment), 0, 0);
+        return (docIds, count) -> matcher == null || count == 0 ? 0 : matcher.retainMatches(docIds, count);
+    }
+
+    @Override
+    public int getMaxBucketCount() {
+        return limits.maxCollectedBuckets();
+    }
+
+    @Override
+    public void reserveBuckets(long bucketCount) {
+        fetchBudget.addBuckets(bucketCount);
+    }
+
+    @Override
+    public void addBytes(long byteCount) {
+        fetchBudget.addBytes(byteCount);
+    }
+
+    @Override
+    public void checkDeadline() {
+        deadline.throwIfExpired();
+    }
+}

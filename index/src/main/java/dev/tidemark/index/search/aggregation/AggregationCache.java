@@ -1,0 +1,119 @@
+package dev.tidemark.index.search.aggregation;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.internal.hppc.BitMixer;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.RamUsageEstimator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exact aggregation results of repeated searches in single segments. A segment never gains a document, so a result
+ * stays valid across ticks once the matches that were deleted since are subtracted. Thread-safe.
+ */
+public final class AggregationCache {
+    /** Longer searches are not cached. */
+    private static final int MAX_TEXT_LENGTH = 16 << 10;
+
+    private static final int RECENT_HASH_COUNT = 1 << 16;
+    private static final int ENTRY_OVERHEAD_BYTES = 512;
+    private static final Duration RETENTION = Duration.ofMinutes(1);
+
+    private final LongAdder hitCount = new LongAdder();
+    private final Cache<Key, Entry> entries;
+    private final Cache<IndexReader.CacheKey, DeletionLog> logs = Caffeine.newBuilder()
+            .expireAfterAccess(RETENTION)
+            .executor(Runnable::run)
+            .build();
+
+    /** The hashes of recent searches, indexed by their low bits. A race only changes which searches are cached. */
+    private final int[] recentHashes;
+
+    /**
+     * Everything besides the segment that a result depends on.
+     *
+     * @param text the JSON of the query and the aggregations
+     * @param query null unless {@code text} has dates that depend on the time
+     */
+    record Search(String text, @Nullable Query query, List<Long> numberingIds) {
+        long getHeapBytes() {
+            return 2L * text.length() + (query == null ? 0 : RamUsageEstimator.sizeOf(query));
+        }
+    }
+
+    record Key(Search search, IndexReader.CacheKey segment) {}
+
+    /**
+     * The results while the segment has from {@code minDeletedCount} to {@code maxDeletedCount} deleted documents.
+     *
+     * @param results null if caching them saves nothing
+     * @param previous the results before {@code minDeletedCount}, for searches that still read an older tick
+     */
+    record Entry(
+            int minDeletedCount,
+            int maxDeletedCount,
+            int matchCount,
+            @Nullable List<SegmentResult> results,
+            @Nullable Entry previous) {
+        long getHeapBytes() {
+            return ENTRY_OVERHEAD_BYTES
+                    + (results == null ? 0 : SegmentResult.sumHeapBytes(results))
+                    + (previous == null ? 0 : previous.getHeapBytes());
+        }
+    }
+
+    public AggregationCache(long maxBytes) {
+        recentHashes = new int[maxBytes == 0 ? 0 : RECENT_HASH_COUNT];
+        entries = Caffeine.newBuilder()
+                .maximumWeight(maxBytes)
+                .weigher((Key key, Entry entry) ->
+                        Math.clamp(key.search().getHeapBytes() + entry.getHeapBytes(), 0, Integer.MAX_VALUE))
+                .expireAfterAccess(RETENTION)
+                .executor(Runnable::run)
+                .build();
+    }
+
+    /** Returns how often a segment has been answered from the cache. */
+    public long getHitCount() {
+        return hitCount.sum();
+    }
+
+    void countHit() {
+        hitCount.increment();
+    }
+
+    /** Notes an execution of {@code search}, and returns whether it is a repetition whose results should be cached. */
+    boolean admitSearch(Search search) {
+        if (recentHashes.length == 0 || search.text().length() > MAX_TEXT_LENGTH) {
+            return false;
+        }
+        int hash = search.hashCode();
+        int index = BitMixer.mix32(hash) & (RECENT_HASH_COUNT - 1);
+        boolean repeated = recentHashes[index] == hash;
+        recentHashes[index] = hash;
+        return repeated;
+    }
+
+    @Nullable
+    Entry findEntry(Key key) {
+        return entries.getIfPresent(key);
+    }
+
+    /** Stores {@code entry}, unless there is one of a newer tick. */
+    void putEntry(Key key, Entry entry) {
+        entries.asMap()
+                .merge(
+                        key,
+                        entry,
+                        (stored, added) -> stored.maxDeletedCount() > added.maxDeletedCount() ? stored : added);
+    }
+
+    DeletionLog getDeletionLog(Key key, CachedSegment segment) {
+        return logs.get(key.segment(), _ -> new DeletionLog(segment));
+    }
+}

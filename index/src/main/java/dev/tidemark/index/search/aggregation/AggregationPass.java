@@ -1,0 +1,222 @@
+package dev.tidemark.index.search.aggregation;
+
+import dev.tidemark.index.search.aggregation.AggregationCache.Entry;
+import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.query.ShardDependentQuery;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes aggregations over the matches of one query, in any number of segments of any shards. It takes a segment's part
+ * from the {@link AggregationCache} where it can. Not thread-safe.
+ */
+public final class AggregationPass {
+    /** Collecting fewer matches of a segment costs about as much as using a cached result. */
+    private static final int MIN_CACHED_MATCH_COUNT = 1024;
+
+    /** A larger result takes about as long to add as its matches take to collect. */
+    private static final int MAX_CACHED_BYTES_PER_MATCH = 6;
+
+    /** Testing a deleted document against the query costs at least as much as collecting this many matches. */
+    private static final int MATCHES_PER_TESTED_DELETION = 2;
+
+    private static final String RELATIVE_DATE_PREFIX = "\"now";
+
+    private final List<Aggregation> aggregations;
+    private final Query query;
+    private final KeySources keySources;
+    private final AggregationCache cache;
+    private final AggregatorTree totals;
+
+    /** Null if the cache is not used. */
+    private final AggregationCache.@Nullable Search search;
+
+    private final int[] block = new int[RowBlock.CAPACITY];
+
+    /** {@code queryJson} is the source of {@code query}, without optional escapes. */
+    public AggregationPass(
+            Query query,
+            String queryJson,
+            List<Aggregation> aggregations,
+            AggregationContext context,
+            AggregationCache cache) {
+        this.aggregations = aggregations;
+        this.query = query;
+        this.cache = cache;
+        keySources = new KeySources(context);
+        totals = new AggregatorTree(aggregations, keySources);
+        String aggregationsJson = aggregations.stream()
+                .map(aggregation -> aggregation.source)
+                .toList()
+                .toString();
+        AggregationCache.Search candidate = new AggregationCache.Search(
+                queryJson + aggregationsJson,
+                queryJson.contains(RELATIVE_DATE_PREFIX) ? query : null,
+                keySources.listNumberingIds());
+        boolean cached = !aggregationsJson.contains(RELATIVE_DATE_PREFIX)
+                && cache.admitSearch(candidate)
+                && aggregations.stream().allMatch(Aggregation::isCacheable)
+                && !ShardDependentQuery.hasShardDependentMatches(query);
+        search = cached ? candidate : null;
+    }
+
+    /**
+     * Returns the collector for the matches of {@code segment}, which must be finished before the next call. Returns null
+     * if the segment's part has been added from the cache.
+     */
+    public @Nullable SegmentCollector openSegment(CachedSegment segment) throws IOException {
+        IndexReader.CacheHelper helper = segment.getReader().getCoreCacheHelper();
+        if (search == null || helper == null || segment.getReader().maxDoc() < MIN_CACHED_MATCH_COUNT) {
+            return new SegmentCollector(segment, null);
+        }
+        AggregationCache.Key key = new AggregationCache.Key(search, helper.getKey());
+        Entry stored = cache.findEntry(key);
+        if (stored == null || stored.results() == null) {
+            return new SegmentCollector(segment, stored == null ? key : null);
+        }
+        int deletedCount = segment.getReader().numDeletedDocs();
+        Entry entry = deletedCount > stored.maxDeletedCount()
+                ? subtractDeletions(key, stored, stored.results(), segment)
+                : deletedCount >= stored.minDeletedCount() ? stored : stored.previous();
+        if (entry == null || deletedCount < entry.minDeletedCount() || deletedCount > entry.maxDeletedCount()) {
+            return new SegmentCollector(segment, deletedCount > stored.maxDeletedCount() ? key : null);
+        }
+        cache.countHit();
+        totals.addResults(Objects.requireNonNull(entry.results()), entry.matchCount());
+        return null;
+    }
+
+    /** Stores and returns the entry for the tick of {@code segment}, or returns null if the matches must be collected. */
+    private @Nullable Entry subtractDeletions(
+            AggregationCache.Key key, Entry stored, List<SegmentResult> results, CachedSegment segment)
+            throws IOException {
+        int deletedCount = segment.getReader().numDeletedDocs();
+        int[] deletions = deletedCount - stored.maxDeletedCount() > stored.matchCount() / MATCHES_PER_TESTED_DELETION
+                ? null
+                : cache.getDeletionLog(key, segment).listDeletions(stored.maxDeletedCount(), segment);
+        if (deletions == null) {
+            return null;
+        }
+        Arrays.sort(deletions);
+        AggregatorTree deleted = collectDeletedMatches(segment, deletions);
+        List<SegmentResult> remaining = deleted == null ? results : deleted.subtractFrom(results);
+        if (remaining == null) {
+            return null;
+        }
+        Entry entry = deleted == null
+                ? new Entry(stored.minDeletedCount(), deletedCount, stored.matchCount(), results, stored.previous())
+                : new Entry(
+                        deletedCount,
+                        deletedCount,
+                        stored.matchCount() - (int) deleted.getDocCount(),
+                        remaining,
+                        new Entry(
+                                stored.minDeletedCount(),
+                                stored.maxDeletedCount(),
+                                stored.matchCount(),
+                                results,
+                                null));
+        cache.putEntry(key, entry);
+        return entry;
+    }
+
+    /** Returns null if none of the ascending {@code deletions} matches the query. */
+    private @Nullable AggregatorTree collectDeletedMatches(CachedSegment segment, int[] deletions) throws IOException {
+        CachedSegment.BatchFilter filter = keySources.context.openFilter(query, segment);
+        AggregatorTree deleted = null;
+        for (int start = 0; start < deletions.length; start += block.length) {
+            int length = Math.min(block.length, deletions.length - start);
+            System.arraycopy(deletions, start, block, 0, length);
+            int matchCount = filter.retainDocuments(block, length);
+            if (matchCount > 0) {
+                deleted = deleted == null ? new AggregatorTree(aggregations, keySources) : deleted;
+                deleted.collectBlock(segment, block, matchCount);
+            }
+        }
+        return deleted;
+    }
+
+    public Query getQuery() {
+        return query;
+    }
+
+    public long getMatchCount() {
+        return totals.getDocCount();
+    }
+
+    /** Returns the result of one of the aggregations. See {@link Aggregator#exportPartial} for the flags. */
+    public PartialAggregate exportPartial(Aggregation aggregation, boolean complete, boolean exhaustive) {
+        return totals.exportPartial(aggregations.indexOf(aggregation), complete, exhaustive);
+    }
+
+    /** Takes all live matches of one segment, in ascending order. */
+    public final class SegmentCollector {
+        private final CachedSegment segment;
+
+        /** Null unless the segment's results may be stored. */
+        private final AggregationCache.@Nullable Key key;
+
+        /** Chosen at the first block: the totals, or a tree for this segment alone. */
+        private @Nullable AggregatorTree target;
+
+        private int blockLength;
+
+        private SegmentCollector(CachedSegment segment, AggregationCache.@Nullable Key key) {
+            this.segment = segment;
+            this.key = key;
+        }
+
+        public void collectDocuments(int[] docIds, int count) throws IOException {
+            for (int start = 0; start < count; ) {
+                int length = Math.min(count - start, block.length - blockLength);
+                System.arraycopy(docIds, start, block, blockLength, length);
+                start += length;
+                blockLength += length;
+                if (blockLength == block.length) {
+                    flushBlock();
+                }
+            }
+        }
+
+        private void flushBlock() throws IOException {
+            if (target == null) {
+                long expectedMatchCount =
+                        (long) blockLength * segment.getReader().maxDoc() / (block[blockLength - 1] + 1);
+                target = key != null && blockLength == block.length && expectedMatchCount >= MIN_CACHED_MATCH_COUNT
+                        ? new AggregatorTree(aggregations, keySources)
+                        : totals;
+            }
+            target.collectBlock(segment, block, blockLength);
+            blockLength = 0;
+        }
+
+        /** Must follow the last match. */
+        public void finish() throws IOException {
+            if (blockLength > 0) {
+                flushBlock();
+            }
+            if (key != null && target != null && !target.equals(totals)) {
+                storeResults(key, target);
+            } else if (target != null) {
+                totals.finishSegment();
+            }
+        }
+
+        private void storeResults(AggregationCache.Key entryKey, AggregatorTree tree) {
+            List<SegmentResult> results = tree.saveResults();
+            int matchCount = (int) tree.getDocCount();
+            totals.addResults(results, matchCount);
+            boolean reusable = keySources.hasReusableKeys()
+                    && SegmentResult.sumHeapBytes(results) <= (long) matchCount * MAX_CACHED_BYTES_PER_MATCH;
+            int deletedCount = segment.getReader().numDeletedDocs();
+            cache.getDeletionLog(entryKey, segment).addState(segment);
+            cache.putEntry(
+                    entryKey, new Entry(deletedCount, deletedCount, matchCount, reusable ? results : null, null));
+        }
+    }
+}

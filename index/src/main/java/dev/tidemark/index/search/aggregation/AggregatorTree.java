@@ -1,0 +1,69 @@
+package dev.tidemark.index.search.aggregation;
+
+import dev.tidemark.index.search.SearchSettings;
+import dev.tidemark.index.search.cache.CachedSegment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The aggregators of a list of top-level aggregations, and the number of documents given to them. Not thread-safe. */
+final class AggregatorTree {
+    private static final int[] ROOT = {0};
+
+    final KeySources keySources;
+    final AggregationContext context;
+    private final BucketBudget budget;
+    private final List<Aggregator> aggregators = new ArrayList<>();
+    private long docCount;
+
+    AggregatorTree(List<Aggregation> aggregations, KeySources keySources) {
+        this.keySources = keySources;
+        context = keySources.context;
+        budget = new BucketBudget(SearchSettings.MAX_COLLECTED_BUCKETS.key(), context.getMaxBucketCount());
+        aggregations.forEach(aggregation -> aggregators.add(aggregation.createAggregator(this)));
+    }
+
+    long getDocCount() {
+        return docCount;
+    }
+
+    void addBuckets(long bucketCount) {
+        budget.addBuckets(bucketCount);
+        context.reserveBuckets(bucketCount);
+    }
+
+    void collectBlock(CachedSegment segment, int[] docIds, int count) throws IOException {
+        context.checkDeadline();
+        for (Aggregator aggregator : aggregators) {
+            aggregator.collectBlock(segment, docIds, null, count);
+        }
+        docCount += count;
+    }
+
+    void finishSegment() {
+        aggregators.forEach(Aggregator::finishSegment);
+    }
+
+    List<SegmentResult> saveResults() {
+        return aggregators.stream().map(Aggregator::saveResult).toList();
+    }
+
+    void addResults(List<SegmentResult> results, long matchCount) {
+        for (int i = 0; i < aggregators.size(); i++) {
+            aggregators.get(i).addResult(results.get(i), ROOT);
+        }
+        docCount += matchCount;
+    }
+
+    /** See {@link Aggregator#subtractFrom}. */
+    @Nullable
+    List<SegmentResult> subtractFrom(List<SegmentResult> results) {
+        return SegmentResult.createResults(
+                aggregators.size(), i -> aggregators.get(i).subtractFrom(results.get(i), ROOT));
+    }
+
+    PartialAggregate exportPartial(int index, boolean complete, boolean exhaustive) {
+        return aggregators.get(index).exportPartial(ROOT, complete, exhaustive);
+    }
+}
