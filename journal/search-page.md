@@ -1,12 +1,16 @@
 # Highlighting, distinct counts and composed searches
 
 2027-01-08. Decision: the options of a result page stay outside the executor. Highlights and doc values come from the
-hit's source, and `min_score` is a query.
+hit's source, `min_score` is a query, and the gateway composes groups of hits from ordinary searches at one read point.
+The rejected designs were not built.
 
 | feature | rejected | chosen |
 | --- | --- | --- |
 | Highlighting | Offsets in the postings, which every write and every region would pay for. Lucene's own passage boundaries, which differ from those that a migrating shop's pages show. | Lucene analyzes the source again, finds the matches and scores the passages. `PassageBoundaries` cuts them by OpenSearch's rule. |
 | `docvalue_fields` | Reading the columns, which needs ascending doc ids and ties fetching to a segment | The indexer's own parse of the source |
+| `collapse` | A grouping collector, with group keys in the merge protocol. It cannot prune by the worst hit of the page, and would duplicate the sort code. | The gateway fetches twice the page, and repeats the search without the groups found. This is exact, and takes more rounds the more one group dominates. |
+| `top_hits`, `inner_hits` | A queue of hits in every bucket, which needs scores in the aggregation pass, also for buckets that are dropped | One ordinary search for each returned bucket |
+| `_delete_by_query` | Holding a snapshot | Pages in `_seq_no` order up to the first page's watermark: an unchanged document is in every later snapshot, and a changed one must not be deleted. |
 | `cardinality` | An exact set, whose memory is unbounded. HyperLogLog++, which needs a second, exact representation and bias tables. | The 4,096 lowest hashes: one structure that is exact while it is not full, and whose merge does not depend on the order. It takes 32 KiB on the wire for a standard error of 1.6%, where HyperLogLog would take 4 KiB. |
 
 Wrong guesses, found by random requests against OpenSearch 3.5:

@@ -6,6 +6,7 @@ import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Setting;
 import dev.tidemark.gateway.admin.BackupRoutes;
+import dev.tidemark.gateway.admin.CatRoutes;
 import dev.tidemark.gateway.admin.ClusterRoutes;
 import dev.tidemark.gateway.admin.HealthRoutes;
 import dev.tidemark.gateway.admin.HomeCalls;
@@ -53,11 +54,13 @@ public final class GatewayRole implements AutoCloseable {
         HomeCalls homeCalls = new HomeCalls(home, context.settings().get(GatewaySettings.WRITE_TIMEOUT));
         // The first match wins: the most frequent routes come first, and GET /metrics precedes GET /{index}.
         List<Route> routes = new ArrayList<>();
-        routes.addAll(new ReadRoutes(new ReadOperations(context, reader, workers), protocol).listRoutes());
-        routes.addAll(new WriteRoutes(context, home, waiter, workers).listRoutes());
+        ReadOperations reads = new ReadOperations(context, reader, workers);
+        routes.addAll(new ReadRoutes(reads, protocol).listRoutes());
+        routes.addAll(new WriteRoutes(context, home, reads, waiter, workers).listRoutes());
         routes.addAll(new ClusterRoutes(context, home, reader).listRoutes());
         routes.addAll(new MonitoringRoutes(context, workers).listRoutes());
         routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol, context.settings(), workers).listRoutes());
+        routes.addAll(new CatRoutes(reader, waiter, reads).listRoutes());
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
         routes.addAll(new BackupRoutes(context, homeCalls).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());

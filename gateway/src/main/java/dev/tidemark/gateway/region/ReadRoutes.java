@@ -54,7 +54,23 @@ public final class ReadRoutes {
         }
         routes.add(createDocumentRoute("GET|HEAD /{index}/_doc/{id}", operations::getDocument));
         routes.add(createDocumentRoute("GET|HEAD /{index}/_source/{id}", operations::getSource));
+        routes.add(
+                Route.of("GET|POST /{index}/_explain/{id}", Access.READ, Route.CHECKED_BY_HANDLER, this::explainScore)
+                        .withBody());
         return routes;
+    }
+
+    private CompletableFuture<RestResponse> explainScore(RestRequest request) {
+        request.reserveMemoryForTree();
+        return formatResponse(
+                request,
+                operations.explainScore(
+                        request.getIndexName(),
+                        request.getPathVariable("{id}"),
+                        selectParameters(request),
+                        request.getBody(),
+                        protocol.parseDemand(request),
+                        request::reserveMemory));
     }
 
     private Route createBodyRoute(String signature, BodyRead read) {

@@ -56,7 +56,7 @@ final class MultiSearchOperation {
 
     private CompletableFuture<ResponseWriter> executeItem(Search search) {
         return CompletableFuture.completedFuture(search)
-                .thenCompose(_ -> new SearchOperation(search, task, session, limits, responseByteCount).executeSearch())
+                .thenCompose(_ -> ComposedSearch.executeSearch(search, task, session, limits, responseByteCount))
                 .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof ApiException error
                         ? CompletableFuture.completedFuture(ResponseWriter.createErrorWriter(search.indexName(), error))
                         // Any other failure makes the region reader repeat the whole read at a newer point.

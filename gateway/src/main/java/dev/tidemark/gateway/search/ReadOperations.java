@@ -80,6 +80,23 @@ public final class ReadOperations {
                 () -> createSearchRead(ReadRequests.parseCount(indexName, parameters, body)));
     }
 
+    public CompletableFuture<ReadResponse> explainScore(
+            String indexName,
+            String id,
+            Map<String, String> parameters,
+            byte[] body,
+            FreshnessDemand demand,
+            LongConsumer memoryReserver) {
+        return executeRead(demand, memoryReserver, workers, () -> {
+            // The body and the parameters are those of a count.
+            Search search = ReadRequests.parseCount(indexName, parameters, body);
+            return new Read(
+                    indexName,
+                    (task, session) -> ComposedSearch.explainScore(
+                            new SubSearches(search, task, session, limits, new AtomicLong()), id));
+        });
+    }
+
     public CompletableFuture<ReadResponse> multiSearch(
             @Nullable String indexName,
             Map<String, String> parameters,
@@ -168,8 +185,7 @@ public final class ReadOperations {
     private Read createSearchRead(Search search) {
         return new Read(
                 search.indexName(),
-                (task, session) ->
-                        new SearchOperation(search, task, session, limits, new AtomicLong()).executeSearch());
+                (task, session) -> ComposedSearch.executeSearch(search, task, session, limits, new AtomicLong()));
     }
 
     private static Read createLookupRead(List<Item> items, Function<DocumentLookup, ResponseWriter> renderer) {

@@ -15,7 +15,13 @@ interface ResponseWriter {
 
     /** Returns a writer of a JSON object with the properties of {@code content}, followed by {@code _replication}. */
     static ResponseWriter createObjectWriter(int status, @Nullable String indexName, Consumer<JsonOutput> content) {
-        return (point, memoryReserver) -> {
+        return new ObjectWriter(status, indexName, content);
+    }
+
+    record ObjectWriter(int status, @Nullable String indexName, Consumer<JsonOutput> content)
+            implements ResponseWriter {
+        @Override
+        public ReadResponse writeResponse(ReadPoint point, LongConsumer memoryReserver) {
             int generation = findGeneration(point, indexName);
             byte[] body = JsonOutput.writeObject(
                     output -> {
@@ -24,7 +30,7 @@ interface ResponseWriter {
                     },
                     memoryReserver);
             return new ReadResponse(status, body, point, generation);
-        };
+        }
     }
 
     static ResponseWriter createErrorWriter(@Nullable String indexName, ApiException error) {

@@ -5,12 +5,15 @@ import static dev.tidemark.gateway.http.Access.WRITE;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.GatewaySettings;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.api.WriteSender;
@@ -29,17 +32,24 @@ public final class WriteRoutes {
 
     private final WriteForwarder forwarder;
     private final RegionWaiter waiter;
+    private final ReadOperations reads;
+    private final ReadProtocol protocol;
+    private final int maxResultWindow;
     private final EventLoop loop;
     private final Executor workers;
     private final WriteItemBuilder.Limits limits;
     private final Duration defaultTimeout;
 
-    public WriteRoutes(RoleContext context, HomeClient home, RegionWaiter waiter, Executor workers) {
+    public WriteRoutes(
+            RoleContext context, HomeClient home, ReadOperations reads, RegionWaiter waiter, Executor workers) {
         this.defaultTimeout = context.settings().get(GatewaySettings.WRITE_TIMEOUT);
         this.forwarder = new WriteForwarder(new WriteSender(context, home), context.loop(), defaultTimeout);
         this.limits = WriteItemBuilder.Limits.of(context.settings());
         this.loop = context.loop();
         this.waiter = waiter;
+        this.reads = reads;
+        this.protocol = new ReadProtocol(context.settings());
+        this.maxResultWindow = context.settings().get(CoreSettings.MAX_RESULT_WINDOW);
         this.workers = workers;
     }
 
@@ -58,6 +68,8 @@ public final class WriteRoutes {
                         "retry_on_conflict",
                         "require_alias",
                         "_source"),
+                Route.of("POST /{index}/_delete_by_query", WRITE, DeleteByQuery.PARAMETERS, this::deleteByQuery)
+                        .withBody(),
                 createSingleRoute("DELETE /{index}/_doc/{id}", WriteOperation.Type.DELETE));
     }
 
@@ -104,6 +116,20 @@ public final class WriteRoutes {
                                 writeOptions.forcesRefresh(),
                                 (loop.getNanoTime() - startNanos) / 1_000_000),
                         writeOptions.refresh() == WriteOptions.Refresh.FALSE ? Runnable::run : workers);
+    }
+
+    private CompletableFuture<RestResponse> deleteByQuery(RestRequest request) {
+        long startNanos = loop.getNanoTime();
+        WriteOptions options = WriteOptions.parseOptions(request, defaultTimeout);
+        DeleteByQuery operation = new DeleteByQuery(request, reads, forwarder, options, maxResultWindow);
+        return operation
+                .deleteMatches(protocol.parseDemand(request), workers)
+                .thenCompose(lastSeqNo -> lastSeqNo == 0 || options.refresh() == WriteOptions.Refresh.FALSE
+                        ? CompletableFuture.completedFuture(false)
+                        : request.cancelOnDisconnect(
+                                        waiter.awaitWatermark(lastSeqNo, forwarder.getLastEpochId(), options.timeout()))
+                                .handle((_, failure) -> failure != null))
+                .thenApply(timedOut -> operation.formatResult((loop.getNanoTime() - startNanos) / 1_000_000, timedOut));
     }
 
     /** A write that is saved but not searchable in time gets 504: success would break the promise of a refresh. */

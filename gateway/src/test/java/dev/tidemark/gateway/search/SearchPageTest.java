@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** The options and aggregations that shape a page of results. */
 class SearchPageTest {
@@ -70,6 +72,48 @@ class SearchPageTest {
         assertResult("""
                 {'query': {'bool': {'should': [{'match_all': {}}, {'term': {'brand': 'a'}}]}}, 'min_score': 2,
                  'aggs': {'n': {'value_count': {'field': '_id'}}}}""", "/aggregations/n/value", "2");
+    }
+
+    @Test
+    void collapsesOverSeveralRoundsWhenOneGroupFillsThePage() throws IOException {
+        String[] sources = IntStream.range(0, 60)
+                .mapToObj(i -> "{'price': " + i
+                        + (i < 20 ? ", 'brand': 'a'" : i < 58 ? "" : ", 'brand': 'b', 'exact': 1.10") + "}")
+                .toArray(String[]::new);
+        try (SmallIndex grouped = new SmallIndex("'number_of_shards': 2", PROPERTIES, sources)) {
+            String search =
+                    "{'sort': 'price', 'from': 1, 'size': 3, 'collapse': {'field': 'brand', 'inner_hits': {'name': 'last', 'size': 1, 'sort': {'price': 'desc'}}}}";
+            JsonNode hits = grouped.executeSearch(search).get("hits");
+
+            assertThat(hits.at("/total/value").asInt()).isEqualTo(60);
+            assertThat(hits.get("hits").values())
+                    .map(hit -> hit.at("/_source/price") + "-" + hit.at("/inner_hits/last/hits/hits/0/_source/price"))
+                    .containsExactly("20-57", "58-59");
+            assertThat(grouped.fixture.startSearch(search).join().body())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("\"exact\": 1.10}");
+        }
+        index.assertRefused("{'collapse': {'field': 'price'}}", "single value");
+    }
+
+    @Test
+    void returnsTheTopHitsOfEachBucket() {
+        String topHits = "'aggs': {'best': {'top_hits': {'size': 1, 'sort': {'price': 'desc'}}}}";
+        assertResult(
+                "{'aggs': {'brands': {'terms': {'field': 'brand'}, " + topHits + "}}}",
+                "/aggregations/brands/buckets/0/best/hits/hits/0/_id",
+                "'2'");
+        index.assertRefused(
+                "{'aggs': {'prices': {'histogram': {'field': 'price', 'interval': 5}, " + topHits + "}}}",
+                "[top_hits]");
+    }
+
+    @Test
+    void suggestsTermsWithTheirFrequencyInAllShards() {
+        assertResult("{'suggest': {'s': {'text': 'woll wood', 'term': {'field': 'title'}}}}", "/suggest/s", """
+                [{'text': 'woll', 'offset': 0, 'length': 4,
+                  'options': [{'text': 'wool', 'score': 0.75, 'freq': 2}, {'text': 'wood', 'score': 0.5, 'freq': 1}]},
+                 {'text': 'wood', 'offset': 5, 'length': 4, 'options': []}]""");
     }
 
     @Test

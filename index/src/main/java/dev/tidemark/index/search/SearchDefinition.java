@@ -46,7 +46,7 @@ public record SearchDefinition(
 
     public static SearchDefinition parseSearch(JsonNode body, Schema schema, SearchLimits limits, long nowMillis) {
         JsonObjectReader reader = new JsonObjectReader(body, "search", "parsing_exception");
-        String timeout = reader.getString("timeout", "-1");
+
         SearchDefinition search;
         try {
             search = new SearchDefinition(
@@ -66,7 +66,7 @@ public record SearchDefinition(
                                     query -> new QueryParser(schema, limits.maxNestingDepth(), nowMillis)
                                             .parseQuery(query))),
                     new AggregationParser(schema, limits.maxNestingDepth(), nowMillis).parseAggregations(reader, 0),
-                    timeout.equals("-1") ? limits.timeout() : Units.parseDuration(timeout));
+                    readTimeout(reader, limits));
         } catch (IllegalArgumentException e) {
             throw ApiException.illegalArgument(String.valueOf(e.getMessage()));
         }
@@ -93,8 +93,17 @@ public record SearchDefinition(
         }
     }
 
+    public static Duration readTimeout(JsonObjectReader reader, SearchLimits limits) {
+        String timeout = reader.getString("timeout", "-1");
+        try {
+            return timeout.equals("-1") ? limits.timeout() : Units.parseDuration(timeout);
+        } catch (IllegalArgumentException e) {
+            throw ApiException.illegalArgument("invalid [timeout]: " + e.getMessage());
+        }
+    }
+
     /** A {@code min_score} applies to the hits and to the aggregations, so it becomes part of the query. */
-    private static @Nullable JsonNode readQuery(JsonObjectReader reader) {
+    public static @Nullable JsonNode readQuery(JsonObjectReader reader) {
         JsonNode query = reader.findNode("query");
         JsonNode minScore = reader.findNode("min_score");
         return minScore == null

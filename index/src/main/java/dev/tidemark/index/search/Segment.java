@@ -19,14 +19,17 @@ record Segment(ShardView view, CachedSegment data) {
             List<ShardView> views, SegmentCache cache, BiConsumer<ShardId, Throwable> onFailure) {
         List<Segment> segments = new ArrayList<>(32 * views.size());
         for (ShardView view : views) {
-            ShardId shard = view.getShard();
-            CachedShard cached = view.getCachedShard(() -> new CachedShard(
-                    cache, shard.indexId(), view.getSearcher(), failure -> onFailure.accept(shard, failure)));
-            for (CachedSegment segment : cached.getSegments()) {
+            for (CachedSegment segment : getCachedShard(view, cache, onFailure).getSegments()) {
                 segments.add(new Segment(view, segment));
             }
         }
         return segments;
+    }
+
+    static CachedShard getCachedShard(ShardView view, SegmentCache cache, BiConsumer<ShardId, Throwable> onFailure) {
+        ShardId shard = view.getShard();
+        return view.getCachedShard(() -> new CachedShard(
+                cache, shard.indexId(), view.getSearcher(), failure -> onFailure.accept(shard, failure)));
     }
 
     /** Runs {@code read}, and attributes its I/O errors to this segment's shard. */

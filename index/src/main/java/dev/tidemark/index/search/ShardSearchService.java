@@ -15,6 +15,7 @@ import dev.tidemark.index.runtime.ReadQueue;
 import dev.tidemark.index.search.ShardGetRequest.FoundDocuments;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.cache.CopyLeases;
+import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
@@ -36,6 +37,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.IndexSearcher;
 import org.slf4j.Logger;
@@ -98,6 +100,7 @@ public final class ShardSearchService implements AutoCloseable {
         ShardSearchService service = new ShardSearchService(context, shardViews, readQueue);
         IndexSearcher.setMaxClauseCount(service.limits.maxClauseCount());
         context.endpoint().onRequest(ShardSearchRequest.class, Runnable::run, service::handleSearch);
+        context.endpoint().onRequest(ShardInspectRequest.class, Runnable::run, service::handleInspection);
         context.endpoint().onRequest(ShardGetRequest.class, Runnable::run, (_, request) -> service.handleGet(request));
         context.endpoint().onMessage(SearchCancellation.class, Runnable::run, service::handleCancellation);
         return service;
@@ -131,6 +134,24 @@ public final class ShardSearchService implements AutoCloseable {
                         request.watermark(),
                         request.shards(),
                         (views, budget) -> executeSearch(request, views, limits, search.deadline(), budget))
+                .whenComplete((_, _) -> activeSearches.remove(search));
+    }
+
+    private CompletableFuture<ShardInspectRequest.Result> handleInspection(
+            Address sender, ShardInspectRequest request) {
+        SearchDeadline deadline = new SearchDeadline(context.loop(), limits.timeout());
+        deadline.lowerTimeout(Duration.ofMillis(request.timeoutMillis()));
+        ActiveSearch search = new ActiveSearch(sender.node(), request.searchId(), deadline);
+        activeSearches.add(search);
+        Function<ShardView, IndexSearcher> searchers = view -> new LiveSearcher(
+                view.getSearcher(),
+                Segment.getCachedShard(view, cache, this::handleBuildFailure),
+                deadline::throwIfExpired);
+        return submitRead(false, request.watermark(), request.shards(), (views, budget) -> {
+                    try (CopyLeases.Lease _ = cache.openLease()) {
+                        return ShardInspection.inspectShards(request, views, searchers, limits, deadline, budget);
+                    }
+                })
                 .whenComplete((_, _) -> activeSearches.remove(search));
     }
 

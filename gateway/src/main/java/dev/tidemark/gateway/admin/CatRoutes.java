@@ -1,0 +1,123 @@
+package dev.tidemark.gateway.admin;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.gateway.http.Access;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.gateway.region.ShardHealth;
+import dev.tidemark.gateway.search.ReadOperations;
+import dev.tidemark.index.search.SourceFilter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The {@code _cat/indices} endpoint: a table of the indexes as this region serves them. */
+public final class CatRoutes {
+    private static final List<String> COLUMNS =
+            List.of("health", "status", "index", "uuid", "pri", "rep", "docs.count");
+    private static final Set<String> PARAMETERS =
+            Route.addParameters(HomeCalls.TIMEOUT_PARAMETERS, "format", "h", "v", "bytes", "expand_wildcards", "local");
+
+    private final RegionReader reader;
+    private final RegionWaiter waiter;
+    private final ReadOperations reads;
+
+    public CatRoutes(RegionReader reader, RegionWaiter waiter, ReadOperations reads) {
+        this.reader = reader;
+        this.waiter = waiter;
+        this.reads = reads;
+    }
+
+    public List<Route> listRoutes() {
+        return List.of(
+                Route.of("GET /_cat/indices", Access.READ, PARAMETERS, this::listIndexes),
+                Route.of("GET /_cat/indices/{pattern}", Access.READ, PARAMETERS, this::listIndexes));
+    }
+
+    private CompletableFuture<RestResponse> listIndexes(RestRequest request) {
+        List<String> columns = request.getParameter("h", text -> List.of(text.split(",", -1)), COLUMNS);
+        String format = request.getParameters().getOrDefault("format", "text");
+        if (!COLUMNS.containsAll(columns) || !List.of("text", "json").contains(format)) {
+            throw ApiException.illegalArgument("expected a [format] of text or json, and columns [h] among " + COLUMNS);
+        }
+        boolean header = request.getBoolean("v", false);
+        String pattern = Objects.requireNonNullElse(request.findPathVariable("{pattern}"), "*");
+        return waiter.fetchReadPoint().thenCompose(point -> {
+            List<IndexMetadata> indexes = pattern.contains("*")
+                    ? point.catalog().indexes().stream()
+                            .filter(index -> SourceFilter.matchesWildcard(pattern, index.name()))
+                            .sorted(Comparator.comparing(IndexMetadata::name))
+                            .toList()
+                    : List.of(point.catalog().getIndex(pattern));
+            // The indexes are counted one after the other, so that many do not fill the search queues.
+            CompletableFuture<ArrayNode> table = CompletableFuture.completedFuture(Json.MAPPER.createArrayNode());
+            for (IndexMetadata index : indexes) {
+                table = table.thenCompose(
+                        rows -> describeIndex(index, point.region()).thenApply(row -> rows.add(row.retain(columns))));
+            }
+            return table.thenApply(rows ->
+                    format.equals("json") ? RestResponse.ofJson(200, rows) : formatTable(rows, columns, header));
+        });
+    }
+
+    private CompletableFuture<ObjectNode> describeIndex(IndexMetadata index, String region) {
+        String health = reader.findRegionStatus()
+                .map(status -> ShardHealth.countReplicas(List.of(index), status))
+                .filter(ShardHealth::isAvailable)
+                .map(shards -> shards.currentCount() < shards.getReplicaCount() ? "yellow" : "green")
+                .orElse("red");
+        Layout layout = index.getActiveGeneration(region).layout();
+        ObjectNode row = Json.MAPPER
+                .createObjectNode()
+                .put("health", health)
+                .put("status", "open")
+                .put("index", index.name())
+                .put("uuid", Long.toString(index.id()))
+                .put("pri", Integer.toString(layout.shardCount()))
+                .put("rep", Integer.toString(layout.replicaCount()))
+                .putNull("docs.count");
+        return health.equals("red")
+                ? CompletableFuture.completedFuture(row)
+                : reads.count(index.name(), Map.of(), new byte[0], FreshnessDemand.NONE, _ -> {})
+                        .thenApply(response -> response.status() == 200
+                                ? row.put(
+                                        "docs.count",
+                                        Json.MAPPER
+                                                .readTree(response.body())
+                                                .get("count")
+                                                .asString())
+                                : row);
+    }
+
+    private static RestResponse formatTable(ArrayNode rows, List<String> columns, boolean header) {
+        List<List<String>> lines = new ArrayList<>(header ? List.of(columns) : List.of());
+        rows.forEach(row -> lines.add(
+                columns.stream().map(column -> row.get(column).asString("")).toList()));
+        String lineFormat = IntStream.range(0, columns.size())
+                .mapToObj(column -> "%-"
+                        + lines.stream()
+                                .mapToInt(line -> line.get(column).length())
+                                .reduce(1, Math::max) + "s")
+                .collect(Collectors.joining(" "));
+        String text = lines.stream()
+                .map(line -> lineFormat.formatted(line.toArray()).stripTrailing() + "\n")
+                .collect(Collectors.joining());
+        return new RestResponse(200, "text/plain; charset=UTF-8", text.getBytes(StandardCharsets.UTF_8), List.of());
+    }
+}

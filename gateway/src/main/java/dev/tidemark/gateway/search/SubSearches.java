@@ -1,0 +1,147 @@
+package dev.tidemark.gateway.search;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.gateway.search.SearchOperation.Search;
+import dev.tidemark.index.search.JsonOutput;
+import dev.tidemark.index.search.SearchDefinition;
+import dev.tidemark.index.search.SearchLimits;
+import dev.tidemark.index.search.ShardInspectRequest;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
+
+/** Runs the searches from which one response is composed, at one read point. Their bytes count against its limits. */
+record SubSearches(
+        Search parent, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) {
+    /** An upper bound for a JSON tree of a response, in which keys are shared. */
+    private static final int HEAP_BYTES_PER_BYTE = 16;
+
+    Schema getSchema() {
+        return Schema.of(session.getActiveGeneration(getIndex()).layout());
+    }
+
+    /** All reads share the timeout of the client's search. */
+    private long getRemainingMillis() {
+        Duration requested = SearchDefinition.readTimeout(
+                new JsonObjectReader(parent.body(), "search", "parsing_exception"), limits);
+        return Math.max(0, Math.min(requested.toMillis(), limits.timeout().toMillis()) - task.getElapsedMillis());
+    }
+
+    private IndexMetadata getIndex() {
+        return session.getCatalog().getIndex(parent.indexName());
+    }
+
+    /** Returns the response without {@code _replication}. The sources of its hits are opaque, and keep their bytes. */
+    CompletableFuture<ObjectNode> executeSearch(ObjectNode body) {
+        if (parent.totalAsInteger() && !body.has("track_total_hits")) {
+            body.put("track_total_hits", true);
+        }
+        byte[] json = Json.MAPPER.writeValueAsBytes(body.put("timeout", getRemainingMillis() + "ms"));
+        task.reserveMemory(json.length);
+        Search search =
+                new Search(parent.indexName(), body, json, parent.shape(), parent.typedKeys(), parent.totalAsInteger());
+        return new SearchOperation(search, task, session, limits, responseByteCount)
+                .executeSearch()
+                .thenApplyAsync(
+                        writer -> {
+                            byte[] response = JsonOutput.writeObject(
+                                    ((ResponseWriter.ObjectWriter) writer).content(),
+                                    length -> task.reserveMemory(length * HEAP_BYTES_PER_BYTE));
+                            try (JsonParser parser = Json.MAPPER.createParser(response)) {
+                                parser.nextToken();
+                                return readObject(parser, response);
+                            }
+                        },
+                        task.getWorkers());
+    }
+
+    /** Returns the result of each shard; with {@code explainedId}, of that document's shard only. */
+    CompletableFuture<List<JsonNode>> inspectShards(@Nullable String explainedId, JsonNode body) {
+        List<ShardId> shards = getIndex().listShards(session.getActiveGeneration(getIndex()));
+        byte[] json = Json.MAPPER.writeValueAsBytes(body);
+        return session.scatter(
+                        explainedId == null
+                                ? shards
+                                : List.of(
+                                        shards.get(HashRange.findShard(HashRange.hashId(explainedId), shards.size()))),
+                        false,
+                        nodeShards -> new ShardInspectRequest(
+                                task.getId(),
+                                session.getWatermark(),
+                                nodeShards,
+                                explainedId,
+                                json,
+                                task.getNowMillis(),
+                                getRemainingMillis()))
+                .thenApplyAsync(
+                        responses -> responses.stream()
+                                .flatMap(node -> {
+                                    task.reserveMemory((long) node.response().json().length * HEAP_BYTES_PER_BYTE);
+                                    return Json.MAPPER
+                                            .readTree(node.response().json())
+                                            .valueStream();
+                                })
+                                .toList(),
+                        task.getWorkers());
+    }
+
+    /** Returns a {@code bool} query that scores by {@code query}, or all documents alike if that is null. */
+    static ObjectNode addFilters(@Nullable JsonNode query, List<JsonNode> filters) {
+        ObjectNode result = Json.MAPPER.createObjectNode();
+        ObjectNode clauses = result.putObject("bool");
+        clauses.set(
+                "must",
+                query == null || query.isNull() ? createQuery("match_all", Json.MAPPER.createObjectNode()) : query);
+        clauses.putArray("filter").addAll(filters);
+        return result;
+    }
+
+    static ObjectNode createQuery(String type, JsonNode body) {
+        return Json.MAPPER.createObjectNode().set(type, body);
+    }
+
+    static ObjectNode negateQuery(JsonNode query) {
+        return createQuery("bool", createQuery("must_not", query));
+    }
+
+    static ObjectNode createExistsQuery(String fieldName) {
+        return createQuery("exists", Json.MAPPER.createObjectNode().put("field", fieldName));
+    }
+
+    private static ObjectNode readObject(JsonParser parser, byte[] json) {
+        ObjectNode object = Json.MAPPER.createObjectNode();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            JsonToken token = parser.nextToken();
+            if (name.equals("_source")) {
+                int start = (int) parser.currentTokenLocation().getByteOffset();
+                int end = (int) parser.skipChildren().currentLocation().getByteOffset();
+                object.putRawValue(name, new RawValue(new String(json, start, end - start, StandardCharsets.UTF_8)));
+            } else if (!name.equals("hits")) {
+                object.set(name, parser.<JsonNode>readValueAsTree());
+            } else if (token == JsonToken.START_OBJECT) {
+                object.set(name, readObject(parser, json));
+            } else {
+                ArrayNode hits = object.putArray(name);
+                while (parser.nextToken() == JsonToken.START_OBJECT) {
+                    hits.add(readObject(parser, json));
+                }
+            }
+        }
+        return object;
+    }
+}

@@ -1,0 +1,211 @@
+package dev.tidemark.gateway.search;
+
+import static dev.tidemark.gateway.search.SubSearches.addFilters;
+import static dev.tidemark.gateway.search.SubSearches.createQuery;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.KeywordMapping;
+import dev.tidemark.core.mapping.NumericMapping;
+import dev.tidemark.core.mapping.NumericType;
+import dev.tidemark.index.search.SearchDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The {@code top_hits} aggregations of a search. Once the buckets are known, each gets a search for its documents. */
+final class TopHitsSearches {
+    private static final int MAX_SEARCH_COUNT = 256;
+    private static final int MAX_WINDOW_SIZE = 100;
+    private static final int DEFAULT_SIZE = 3;
+    private static final List<String> SEARCH_KEYS = List.of(
+            "from",
+            "size",
+            "sort",
+            "_source",
+            "highlight",
+            "docvalue_fields",
+            "stored_fields",
+            "version",
+            "seq_no_primary_term",
+            "track_scores");
+
+    /** The hits of {@code query} under {@code options} become the property {@code hits} of {@code result}. */
+    record Target(JsonNode options, JsonNode query, ObjectNode result) {}
+
+    private final SubSearches searches;
+    private final List<Target> targets = new ArrayList<>();
+
+    TopHitsSearches(SubSearches searches) {
+        this.searches = searches;
+        checkDefinitions(searches.parent().body());
+    }
+
+    private static JsonNode getChildren(JsonNode parent) {
+        return parent.path(getChildrenKey(parent));
+    }
+
+    private static String getChildrenKey(JsonNode parent) {
+        return parent.has("aggs") ? "aggs" : "aggregations";
+    }
+
+    /** Returns whether a search body or an aggregation has a {@code top_hits} below it. */
+    static boolean hasTopHits(JsonNode parent) {
+        for (Map.Entry<String, JsonNode> child : getChildren(parent).properties()) {
+            if (child.getValue().has("top_hits") || hasTopHits(child.getValue())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns a copy of {@code parent}, which shares the unchanged values with it. */
+    static ObjectNode removeTopHits(ObjectNode parent) {
+        ObjectNode copy = Json.MAPPER.createObjectNode().setAll(parent);
+        if (hasTopHits(parent)) {
+            ObjectNode children = copy.putObject(getChildrenKey(parent));
+            getChildren(parent).forEachEntry((name, child) -> {
+                if (!child.has("top_hits")) {
+                    children.set(name, child instanceof ObjectNode object ? removeTopHits(object) : child);
+                }
+            });
+        }
+        return copy;
+    }
+
+    /** Returns whether a {@code term} query finds exactly the documents that a response shows with a value of {@code field}. */
+    static boolean hasExactKeys(@Nullable FieldMapping field) {
+        return field != null
+                && field.hasDocValues()
+                && (field instanceof KeywordMapping
+                        || (field instanceof NumericMapping numeric
+                                && numeric.getType() != NumericType.DATE
+                                && numeric.getType() != NumericType.BOOLEAN));
+    }
+
+    private void checkDefinitions(JsonNode parent) {
+        getChildren(parent).forEachEntry((name, child) -> {
+            if (child.has("top_hits")) {
+                new JsonObjectReader(child, name, "parsing_exception").getOnlyUnreadKey("aggregation type");
+                checkOptions(searches, "top_hits", child.get("top_hits"));
+            } else if (hasTopHits(child)) {
+                JsonNode terms = child.path("terms");
+                boolean exactTerms = terms.path("field").isString()
+                        && !terms.has("missing")
+                        && hasExactKeys(searches.getSchema()
+                                .resolveField(terms.get("field").asString()));
+                if (!exactTerms && !child.has("filter") && !child.has("global")) {
+                    throw ApiException.illegalArgument(
+                            "[top_hits] is not supported below the aggregation [" + name
+                                    + "]; expected [filter], [global], or [terms] of a keyword or numeric field without [missing]");
+                }
+                checkDefinitions(child);
+            }
+        });
+    }
+
+    static void checkOptions(SubSearches searches, String type, JsonNode options) {
+        JsonObjectReader reader = new JsonObjectReader(options, type, "parsing_exception");
+        SEARCH_KEYS.forEach(reader::findNode);
+        reader.getChoice("explain", "false");
+        if (type.equals("inner_hits")) {
+            reader.getString("name");
+            reader.getChoice("ignore_unmapped", "false");
+        }
+        reader.rejectUnreadKeys();
+        reader.getInt("size", DEFAULT_SIZE, 0, MAX_WINDOW_SIZE - reader.getInt("from", 0, 0, MAX_WINDOW_SIZE));
+        SearchDefinition.parseSearch(
+                createBody(options),
+                searches.getSchema(),
+                searches.limits(),
+                searches.task().getNowMillis());
+    }
+
+    static void checkSearchCount(long searchCount) {
+        if (searchCount > MAX_SEARCH_COUNT) {
+            throw ApiException.illegalArgument(
+                    "[top_hits] or [inner_hits] is requested for more than " + MAX_SEARCH_COUNT + " buckets or groups");
+        }
+    }
+
+    private static ObjectNode createBody(JsonNode options) {
+        return Json.MAPPER
+                .createObjectNode()
+                .put("size", DEFAULT_SIZE)
+                .setAll((ObjectNode) options)
+                .retain(SEARCH_KEYS)
+                .put("track_total_hits", true);
+    }
+
+    /** The filter that selects the bucket is not highlighted. */
+    private static ObjectNode createSearch(Target target, @Nullable JsonNode originalQuery) {
+        ObjectNode body = createBody(target.options()).set("query", target.query());
+        if (body.get("highlight") instanceof ObjectNode highlight) {
+            body.putObject("highlight")
+                    .set("highlight_query", addFilters(originalQuery, List.of()))
+                    .setAll(highlight);
+        }
+        return body;
+    }
+
+    static CompletableFuture<Void> fillTargets(SubSearches searches, List<Target> targets) {
+        return CompletableFuture.allOf(targets.stream()
+                .map(target -> searches.executeSearch(
+                                createSearch(target, searches.parent().body().get("query")))
+                        .thenAccept(response -> target.result().set("hits", response.get("hits"))))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    CompletableFuture<ObjectNode> addTopHits(ObjectNode response) {
+        ObjectNode body = searches.parent().body();
+        if (hasTopHits(body)) {
+            findTargets(
+                    body,
+                    response.withObjectProperty("aggregations"),
+                    addFilters(
+                            SearchDefinition.readQuery(new JsonObjectReader(body, "search", "parsing_exception")),
+                            List.of()));
+        }
+        return fillTargets(searches, targets).thenApply(_ -> response);
+    }
+
+    /** {@code query} matches the documents of {@code bucket}, which is a result of {@code parent}. */
+    private void findTargets(JsonNode parent, ObjectNode bucket, JsonNode query) {
+        boolean typedKeys = searches.parent().typedKeys();
+        Map<String, JsonNode> results = new HashMap<>();
+        bucket.forEachEntry(
+                (key, result) -> results.put(typedKeys ? key.substring(key.indexOf('#') + 1) : key, result));
+        getChildren(parent).forEachEntry((name, child) -> {
+            if (child.has("top_hits")) {
+                targets.add(new Target(
+                        child.get("top_hits"), query, bucket.putObject(typedKeys ? "top_hits#" + name : name)));
+                checkSearchCount(targets.size());
+            } else if (hasTopHits(child) && results.get(name) instanceof ObjectNode result) {
+                if (child.has("terms")) {
+                    String fieldName = child.at("/terms/field").asString();
+                    result.get("buckets")
+                            .forEach(group -> findTargets(
+                                    child,
+                                    (ObjectNode) group,
+                                    addFilters(
+                                            query,
+                                            List.of(createQuery("term", createQuery(fieldName, group.get("key")))))));
+                } else {
+                    findTargets(
+                            child,
+                            result,
+                            child.has("global")
+                                    ? addFilters(null, List.of())
+                                    : addFilters(query, List.of(child.get("filter"))));
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,213 @@
+package dev.tidemark.gateway.write;
+
+import dev.tidemark.core.ApiError;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.region.ReadProtocol;
+import dev.tidemark.gateway.search.ReadOperations;
+import dev.tidemark.gateway.search.ReadResponse;
+import dev.tidemark.home.api.WriteCondition;
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteResult;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One {@code _delete_by_query}. It pages through the matches in the order of their writes, up to the watermark of its
+ * first page, and deletes each on the condition that it is unchanged. Pages follow each other, so no lock is needed.
+ */
+final class DeleteByQuery {
+    static final Set<String> PARAMETERS = Route.addParameters(
+            ReadProtocol.FRESHNESS_PARAMETERS,
+            "conflicts",
+            "max_docs",
+            "refresh",
+            "timeout",
+            "wait_for_completion",
+            "requests_per_second",
+            "ignore_unavailable",
+            "wait_for_active_shards",
+            "scroll_size",
+            "slices",
+            "allow_no_indices",
+            "expand_wildcards",
+            "ignore_throttled");
+
+    private static final int PAGE_SIZE = 1000;
+
+    private final RestRequest request;
+    private final ReadOperations reads;
+    private final WriteForwarder forwarder;
+    private final WriteOptions options;
+    private final ObjectNode search = Json.MAPPER.createObjectNode();
+    private final int pageSize;
+    private final boolean proceedOnConflict;
+    private final long maxDeletedCount;
+    private final ArrayNode failures = Json.MAPPER.createArrayNode();
+    private String indexName;
+    private long watermark = Long.MAX_VALUE;
+    private long generation;
+    private long matchCount;
+    private long deletedCount;
+    private long conflictCount;
+    private long batchCount;
+    private long lastSeqNo;
+
+    DeleteByQuery(
+            RestRequest request,
+            ReadOperations reads,
+            WriteForwarder forwarder,
+            WriteOptions options,
+            int maxResultWindow) {
+        this.request = request;
+        this.reads = reads;
+        this.forwarder = forwarder;
+        this.options = new WriteOptions(WriteOptions.Refresh.FALSE, options.timeout());
+        pageSize = Math.min(PAGE_SIZE, maxResultWindow);
+        indexName = request.getIndexName();
+        ObjectNode json = request.parseBodyObject();
+        for (String name :
+                List.of("conflicts", "max_docs", "wait_for_completion", "requests_per_second", "ignore_unavailable")) {
+            Optional.ofNullable(request.getParameters().get(name)).ifPresent(value -> json.put(name, value));
+        }
+        JsonObjectReader body = new JsonObjectReader(json, "delete_by_query", "action_request_validation_exception");
+        proceedOnConflict = body.getChoice("conflicts", "abort", "proceed").equals("proceed");
+        maxDeletedCount =
+                body.findNode("max_docs") == null ? Long.MAX_VALUE : body.getInt("max_docs", 1, 1, Integer.MAX_VALUE);
+        body.getChoice("wait_for_completion", "true");
+        body.getChoice("requests_per_second", "-1");
+        body.getChoice("ignore_unavailable", "false");
+        // The high-level REST client sends it.
+        body.getChoice("_source", "false");
+        search.put("sort", "_seq_no")
+                .put("_source", false)
+                .put("track_total_hits", false)
+                .set("query", body.getNode("query"));
+        body.rejectUnreadKeys();
+    }
+
+    /** Returns the position of the last saved delete, or 0. */
+    CompletableFuture<Long> deleteMatches(FreshnessDemand demand, Executor workers) {
+        byte[] body =
+                Json.MAPPER.writeValueAsBytes(search.put("size", Math.min(pageSize, maxDeletedCount - deletedCount)));
+        // A page has at most PAGE_SIZE ids, and is released before the next one.
+        return reads.search(indexName, Map.of(), body, demand, _ -> {})
+                .thenComposeAsync(
+                        response -> {
+                            JsonNode page = Json.MAPPER.readTree(response.body());
+                            checkPage(response, page);
+                            List<JsonNode> hits = page.at("/hits/hits")
+                                    .valueStream()
+                                    .filter(hit -> hit.at("/sort/0").asLong() <= watermark)
+                                    .toList();
+                            if (hits.isEmpty()) {
+                                return CompletableFuture.completedFuture(lastSeqNo);
+                            }
+                            indexName = hits.getFirst().get("_index").asString();
+                            search.set("search_after", hits.getLast().get("sort"));
+                            List<WriteOperation> deletes =
+                                    hits.stream().map(this::createDelete).toList();
+                            return forwarder
+                                    .sendOperations(deletes, options)
+                                    .thenComposeAsync(
+                                            results -> {
+                                                countResults(deletes, results);
+                                                return failures.isEmpty()
+                                                                && deletedCount < maxDeletedCount
+                                                                && !request.isDisconnected()
+                                                        ? deleteMatches(FreshnessDemand.NONE, workers)
+                                                        : CompletableFuture.completedFuture(lastSeqNo);
+                                            },
+                                            workers);
+                        },
+                        workers);
+    }
+
+    private void checkPage(ReadResponse response, JsonNode page) {
+        String progress = deletedCount == 0 ? "" : "; " + deletedCount + " documents were deleted before that";
+        if (response.status() != 200) {
+            throw new ApiException(
+                    response.status(),
+                    page.at("/error/type").asString(),
+                    page.at("/error/reason").asString() + progress);
+        }
+        if (batchCount == 0) {
+            watermark = response.point().tick().seqNo();
+            generation = response.generation();
+        } else if (response.generation() != generation) {
+            throw new ApiException(
+                    409,
+                    "rebuild_conflict_exception",
+                    "index [" + indexName + "] switched to another generation" + progress);
+        }
+    }
+
+    private WriteOperation createDelete(JsonNode hit) {
+        return new WriteOperation(
+                WriteOperation.Type.DELETE,
+                indexName,
+                hit.get("_id").asString(),
+                new byte[0],
+                new WriteCondition(
+                        WriteCondition.VersionType.INTERNAL,
+                        null,
+                        hit.at("/sort/0").asLong(),
+                        1L));
+    }
+
+    private void countResults(List<WriteOperation> deletes, List<WriteResult> results) {
+        batchCount++;
+        matchCount += deletes.size();
+        for (int i = 0; i < results.size(); i++) {
+            ApiError error = results.get(i).error();
+            lastSeqNo = Math.max(lastSeqNo, results.get(i).seqNo());
+            boolean conflict = error != null && error.status() == 409;
+            deletedCount += error == null ? 1 : 0;
+            conflictCount += conflict ? 1 : 0;
+            if (error != null && !(conflict && proceedOnConflict)) {
+                failures.addObject()
+                        .put("index", indexName)
+                        .put("id", deletes.get(i).id())
+                        .put("status", error.status())
+                        .putObject("cause")
+                        .put("type", error.type())
+                        .put("reason", error.reason());
+            }
+        }
+    }
+
+    RestResponse formatResult(long tookMs, boolean timedOut) {
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("took", tookMs)
+                .put("timed_out", timedOut)
+                .put("total", matchCount)
+                .put("deleted", deletedCount)
+                .put("batches", batchCount)
+                .put("version_conflicts", conflictCount)
+                .put("noops", 0);
+        body.putObject("retries").put("bulk", 0).put("search", 0);
+        body.put("throttled_millis", 0)
+                .put("requests_per_second", -1.0)
+                .put("throttled_until_millis", 0)
+                .set("failures", failures);
+        return RestResponse.ofJson(
+                failures.valueStream()
+                        .mapToInt(failure -> failure.get("status").asInt())
+                        .max()
+                        .orElse(200),
+                body);
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tidemark.index.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.index.ShardView;
+import dev.tidemark.index.search.query.QueryParser;
+import dev.tidemark.index.search.query.TermSuggester;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** Executes a {@link ShardInspectRequest}. */
+final class ShardInspection {
+    private ShardInspection() {}
+
+    /** Returns a JSON array with one element for each shard. */
+    static ShardInspectRequest.Result inspectShards(
+            ShardInspectRequest request,
+            List<ShardView> views,
+            Function<ShardView, IndexSearcher> searchers,
+            SearchLimits limits,
+            SearchDeadline deadline,
+            FetchBudget budget) {
+        Schema schema = Schema.of(views.getFirst().getLayout());
+        JsonNode body = Json.MAPPER.readTree(request.body());
+        String id = request.explainedId();
+        ReservingOutput output = new ReservingOutput(budget::addBytes);
+        try (JsonGenerator generator = Json.MAPPER.createGenerator(output).writeStartArray()) {
+            for (ShardView view : views) {
+                ShardReadException.readShard(view.getShard(), () -> {
+                    IndexSearcher searcher = searchers.apply(view);
+                    if (id == null) {
+                        writeCandidates(TermSuggester.parseSuggesters(body, schema), searcher, deadline, generator);
+                    } else {
+                        explainScore(
+                                new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis()).parseQuery(body),
+                                id,
+                                searcher,
+                                generator);
+                    }
+                    return view;
+                });
+            }
+            generator.writeEndArray();
+        } catch (IllegalArgumentException | IndexSearcher.TooManyClauses e) {
+            throw new ApiException(400, "query_shard_exception", "failed to execute query: " + e.getMessage(), e);
+        }
+        return new ShardInspectRequest.Result(output.toByteArray());
+    }
+
+    private static void writeCandidates(
+            List<TermSuggester> suggesters, IndexSearcher searcher, SearchDeadline deadline, JsonGenerator generator)
+            throws IOException {
+        generator.writeStartArray();
+        for (TermSuggester suggester : suggesters) {
+            suggester.writeCandidates(searcher, deadline::throwIfExpired, generator);
+        }
+        generator.writeEndArray();
+    }
+
+    /** Writes null if the document does not exist. */
+    private static void explainScore(Query query, String id, IndexSearcher searcher, JsonGenerator generator)
+            throws IOException {
+        for (LeafReaderContext leaf : searcher.getLeafContexts()) {
+            int docId = new StoredDocuments(leaf.reader()).findDocId(id);
+            if (docId >= 0) {
+                Explanation explanation = searcher.explain(query, leaf.docBase + docId);
+                generator
+                        .writeStartObject()
+                        .writeBooleanProperty("matched", explanation.isMatch())
+                        .writeName("explanation");
+                writeExplanation(explanation, generator);
+                generator.writeEndObject();
+                return;
+            }
+        }
+        generator.writeNull();
+    }
+
+    private static void writeExplanation(Explanation explanation, JsonGenerator generator) {
+        generator
+                .writeStartObject()
+                .writeNumberProperty("value", explanation.getValue().floatValue())
+                .writeStringProperty("description", explanation.getDescription())
+                .writeArrayPropertyStart("details");
+        for (Explanation detail : explanation.getDetails()) {
+            writeExplanation(detail, generator);
+        }
+        generator.writeEndArray().writeEndObject();
+    }
+}
