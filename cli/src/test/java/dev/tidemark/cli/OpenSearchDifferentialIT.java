@@ -1,8 +1,14 @@
 package dev.tidemark.cli;
 
-import static dev.tidemark.cli.RandomJson.createObject;
+import static dev.tidemark.cli.differential.RandomJson.createObject;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.cli.differential.DifferenceReport;
+import dev.tidemark.cli.differential.DifferentialDocuments;
+import dev.tidemark.cli.differential.DifferentialSearches;
+import dev.tidemark.cli.differential.GeneratedComparison;
+import dev.tidemark.cli.differential.RandomJson;
+import dev.tidemark.cli.differential.ResponseComparison;
 import dev.tidemark.core.Json;
 import dev.tidemark.rig.audit.DiskFaults;
 import dev.tidemark.rig.client.Credentials;
@@ -15,13 +21,15 @@ import dev.tidemark.rig.local.OpenSearchProcess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.lucene.util.IOConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import tools.jackson.databind.JsonNode;
@@ -30,11 +38,15 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Sends the same seeded requests to Tidemark and to OpenSearch, and compares the responses. The index {@code single}
  * has one shard and no deletes, so scores and the order of ties are compared. The index {@code sharded} has an index
- * sort, updates and deletes, and is spread over three nodes.
+ * sort, updates and deletes, and is spread over three nodes. Each {@link GeneratedComparison} adds an index whose
+ * mappings and analyzers also come from a seed.
  */
 @EnabledIfEnvironmentVariable(named = "TIDEMARK_OPENSEARCH_HOME", matches = ".+")
 class OpenSearchDifferentialIT {
     private static final long SEED = Long.getLong("differential.seed", 1);
+    private static final int GENERATED_INDEX_COUNT = Integer.getInteger("differential.indexes", 12);
+    private static final int INDEX_BATCH_SIZE = 12;
+    private static final int THREAD_COUNT = 4;
     private static final int SEARCH_COUNT_PER_INDEX = 2200;
     private static final int SHARD_COUNT = 8;
     private static final int BULK_SIZE = 500;
@@ -42,14 +54,16 @@ class OpenSearchDifferentialIT {
     private final RandomJson random = new RandomJson(SEED);
     private final DifferentialDocuments documents = new DifferentialDocuments(random);
     private final DifferentialSearches searches = new DifferentialSearches(random, documents);
-    private final List<String> differences = new ArrayList<>();
-    private final Map<String, Integer> requestCounts = new TreeMap<>();
+
+    private long nextIndexSeed = SEED;
+    private DifferenceReport report;
     private RestTarget oracle;
     private RestTarget tidemark;
 
     @Test
-    void matchesOpenSearch() throws IOException {
+    void matchesOpenSearch() throws Exception {
         Path reportDirectory = TestCluster.createEmptyDirectory("differential-report");
+        report = new DifferenceReport(reportDirectory);
         try (var process = new OpenSearchProcess(
                         Path.of(System.getenv("TIDEMARK_OPENSEARCH_HOME")),
                         reportDirectory.resolve("opensearch.log"),
@@ -60,7 +74,8 @@ class OpenSearchDifferentialIT {
                         LocalClusterSpec.builder()
                                 .regionCount(1)
                                 .replicaCount(0)
-                                .indexNodeCount(3));
+                                .indexNodeCount(3)
+                                .enableAssertions());
                 var client = new RestClient(1, Credentials.NONE)) {
             oracle = client.openTarget(process.awaitAddress());
             tidemark = cluster.getTarget(TestCluster.HOME);
@@ -79,19 +94,52 @@ class OpenSearchDifferentialIT {
             loadDocuments("single", 2000, 3000);
             oracle.execute(RestRequest.create("POST", "/single,sharded/_refresh"))
                     .requireJson();
+            List<GeneratedComparison> batch = createGeneratedIndexes();
             compareFixedRequests();
             for (int i = 0; i < SEARCH_COUNT_PER_INDEX; i++) {
                 compareSearch("single", true);
                 compareSearch("sharded", false);
                 compareOtherRead();
             }
+            while (!batch.isEmpty()) {
+                List<GeneratedComparison> nextBatch = createGeneratedIndexes();
+                runInParallel(batch, GeneratedComparison::compareSearches);
+                batch = nextBatch;
+                report.writeFiles();
+            }
         } finally {
-            Files.write(reportDirectory.resolve("differences.txt"), differences);
-            Files.writeString(reportDirectory.resolve("counts.txt"), requestCounts + "\n");
+            report.writeFiles();
         }
+        List<String> differences = report.listDifferences();
         assertThat(differences.stream().limit(10))
                 .as("first of %d differences with seed %d; see %s", differences.size(), SEED, reportDirectory)
                 .isEmpty();
+    }
+
+    /** Creates indexes ahead of their searches, so that their first documents are flushed by then. */
+    private List<GeneratedComparison> createGeneratedIndexes() throws Exception {
+        List<GeneratedComparison> batch = new ArrayList<>();
+        while (batch.size() < INDEX_BATCH_SIZE && nextIndexSeed < SEED + GENERATED_INDEX_COUNT) {
+            batch.add(new GeneratedComparison(oracle, tidemark, report, nextIndexSeed++));
+        }
+        runInParallel(batch, GeneratedComparison::createIndex);
+        return batch;
+    }
+
+    private static void runInParallel(List<GeneratedComparison> batch, IOConsumer<GeneratedComparison> step)
+            throws Exception {
+        try (ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
+            List<Future<?>> results = new ArrayList<>();
+            for (GeneratedComparison comparison : batch) {
+                results.add(threads.submit(() -> {
+                    step.accept(comparison);
+                    return null;
+                }));
+            }
+            for (Future<?> result : results) {
+                result.get();
+            }
+        }
     }
 
     private void createIndex(TestCluster cluster, String name, ObjectNode settings) throws IOException {
@@ -215,11 +263,11 @@ class OpenSearchDifferentialIT {
             String[] parts = (line.substring(differs ? "differs 400 ".length() : 0) + " ").split(" ", 3);
             String body = parts[2].strip().replace("\\n", "\n");
             if (differs) {
-                requestCounts.merge("deliberate difference", 1, Integer::sum);
+                report.countRequest("deliberate difference");
                 int status = tidemark.execute(RestRequest.create(parts[0], parts[1], body))
                         .status();
                 if (!line.startsWith("differs " + status)) {
-                    differences.add("status " + status + " <- " + line);
+                    report.addDifference("status " + status + " <- " + line);
                 }
             } else {
                 compareRequest("fixed", parts[0], parts[1], body);
@@ -291,10 +339,10 @@ class OpenSearchDifferentialIT {
         var pending = oracle.send(RestRequest.create(method, path, oracleBody));
         RestResponse actual = tidemark.execute(RestRequest.create(method, path, body));
         RestResponse expected = pending.join();
-        requestCounts.merge(kind + (expected.isSuccessful() ? "" : " (error)"), 1, Integer::sum);
+        report.countRequest(kind + (expected.isSuccessful() ? "" : " (error)"));
         ResponseComparison.findDifference("", expected.parseJson(), actual.parseJson())
                 .or(() -> Optional.of("status").filter(_ -> expected.status() != actual.status()))
-                .ifPresent(difference -> differences.add(difference + " <- " + method + " " + path + " "
+                .ifPresent(difference -> report.addDifference(difference + " <- " + method + " " + path + " "
                         + body.substring(0, Math.min(body.length(), 2000)).replace("\n", "\\n")
                         + (expected.isSuccessful() ? "" : " | " + expected.describe())
                         + (actual.isSuccessful() ? "" : " | " + actual.describe())));

@@ -32,7 +32,7 @@ public final class NumericMapping extends FieldMapping {
         ignoreMalformed = type != NumericType.BOOLEAN && parameters.getBoolean("ignore_malformed", false);
         ignoreObjects = ignoreMalformed && indexingVersion >= 2;
         String nullText = parameters.findString("null_value");
-        nullValue = nullText == null ? null : parseValue(nullText);
+        nullValue = nullText == null ? null : parseSourceValue(nullText);
     }
 
     public NumericType getType() {
@@ -54,11 +54,16 @@ public final class NumericMapping extends FieldMapping {
             case BOOLEAN ->
                 switch (text) {
                     case "true" -> 1;
-                    case "false", "" -> 0;
+                    case "false" -> 0;
                     default -> throw new IllegalArgumentException("value [" + text + "] is not true or false");
                 };
             default -> type.parseNumber(text, coerce ? RoundingMode.DOWN : RoundingMode.UNNECESSARY);
         };
+    }
+
+    /** An empty string is false only in a document. In a query, it would make an empty search text match. */
+    private long parseSourceValue(String text) {
+        return type == NumericType.BOOLEAN && text.isEmpty() ? 0 : parseValue(text);
     }
 
     @Override
@@ -77,7 +82,7 @@ public final class NumericMapping extends FieldMapping {
             throw new IllegalArgumentException("value is a string, and [coerce] is false");
         }
         boolean isNumber = type != NumericType.DATE && type != NumericType.BOOLEAN;
-        Long value = text == null || (isNumber && text.isEmpty()) ? nullValue : Long.valueOf(parseValue(text));
+        Long value = text == null || (isNumber && text.isEmpty()) ? nullValue : Long.valueOf(parseSourceValue(text));
         if (value == null || document == null) {
             return;
         }

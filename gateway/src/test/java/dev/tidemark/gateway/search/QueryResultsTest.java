@@ -73,6 +73,24 @@ class QueryResultsTest {
     }
 
     @Test
+    void doesNotTakeAnEmptyTextForFalse() throws IOException {
+        try (SmallIndex index = new SmallIndex(
+                "'number_of_shards': 1", "'sold': {'type': 'boolean'}", "{'sold': false}", "{'sold': ''}")) {
+            assertThat(index.searchIds("{'multi_match': {'query': ''}}")).isEmpty();
+            assertThat(index.searchIds("{'multi_match': {'query': 'false'}}")).containsExactly(1, 2);
+        }
+    }
+
+    @Test
+    void appliesAFieldsBoostToItsZeroTermsQuery() throws IOException {
+        try (SmallIndex index = createIndex("{'title': 'coat'}")) {
+            assertThat(index.searchScores(
+                            "{'multi_match': {'query': '?', 'fields': ['title^2'], 'zero_terms_query': 'all'}}"))
+                    .containsExactly(2.0);
+        }
+    }
+
+    @Test
     void expandsFieldPatternsToFieldsWithOnlyDocValues() throws IOException {
         try (SmallIndex index = createIndex("{'brand_code': 'x'}")) {
             assertThat(index.searchIds("{'multi_match': {'query': 'x', 'fields': ['brand*']}}"))

@@ -184,6 +184,9 @@ final class ClusterLauncher {
                                 "-XX:MaxGCPauseMillis=30",
                                 "-XX:+UseTransparentHugePages",
                                 "--add-modules=jdk.incubator.vector"));
+        if (spec.enablesAssertions()) {
+            options.add("-ea");
+        }
         String userOptions =
                 System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
         if (!userOptions.isEmpty()) {

@@ -16,6 +16,7 @@ import java.util.TreeMap;
  *     CPU time than one for each. Those nodes cannot be killed or paused.
  * @param bitsPerSecond the cap of each direction of each link; 0 means no cap
  * @param heap the maximum heap of each node, such as {@code 1g}
+ * @param enablesAssertions whether the nodes check Java assertions, including Lucene's
  * @param firstPort the first port of a new cluster; 0 selects a free block
  * @param stopsWithParent whether the cluster stops when the process that started it ends, however it ends
  */
@@ -29,6 +30,7 @@ public record LocalClusterSpec(
         Duration maxRoundTrip,
         long bitsPerSecond,
         String heap,
+        boolean enablesAssertions,
         Map<String, String> settings,
         int firstPort,
         boolean stopsWithParent) {
@@ -87,6 +89,7 @@ public record LocalClusterSpec(
         private Duration maxRoundTrip = Duration.ofMillis(250);
         private long bitsPerSecond = Units.parseBitsPerSecond("200mbit");
         private String heap = "1g";
+        private boolean enablesAssertions;
         private int firstPort;
         private boolean stopsWithParent = true;
 
@@ -139,6 +142,11 @@ public record LocalClusterSpec(
             return this;
         }
 
+        public Builder enableAssertions() {
+            enablesAssertions = true;
+            return this;
+        }
+
         /** Makes the cluster use TLS and API keys. A directory that has used them once keeps using them. */
         public Builder enableSecurity() {
             return setting(CoreSettings.SECURITY_DIRECTORY.key(), ".");
@@ -171,6 +179,7 @@ public record LocalClusterSpec(
                     maxRoundTrip,
                     bitsPerSecond,
                     heap,
+                    enablesAssertions,
                     Map.copyOf(settings),
                     firstPort,
                     stopsWithParent);

@@ -144,9 +144,12 @@ final class TextQueries {
                 .put(field, boost));
         List<Query> disjuncts = new ArrayList<>();
         for (Map<FieldMapping, Float> group : groups.values()) {
-            Query query = new FieldGroup(group, options, fieldQueries, fieldQueries.budget)
-                    .createQuery(text, findAnalyzer(group.keySet().iterator().next()));
-            query = query == null ? options.zeroTermsQuery : query;
+            FieldGroup fields = new FieldGroup(group, options, fieldQueries, fieldQueries.budget);
+            Query query = fields.createQuery(
+                    text, findAnalyzer(group.keySet().iterator().next()));
+            if (query == null && options.zeroTermsQuery != null) {
+                query = fields.applyGroupBoost(options.zeroTermsQuery);
+            }
             if (query != null) {
                 disjuncts.add(query);
             }

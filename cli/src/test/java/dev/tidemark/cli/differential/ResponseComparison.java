@@ -1,4 +1,4 @@
-package dev.tidemark.cli;
+package dev.tidemark.cli.differential;
 
 import java.util.Optional;
 import java.util.Set;
@@ -7,15 +7,18 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Compares two response bodies, apart from timings, shard bookkeeping and the wording of errors. */
-final class ResponseComparison {
+public final class ResponseComparison {
     private static final Set<String> IGNORED_KEYS =
-            Set.of("took", "_shards", "_replication", "terminated_early", "doc_count_error_upper_bound");
+            Set.of("took", "_shards", "_replication", "_ignored", "terminated_early", "doc_count_error_upper_bound");
     private static final double RELATIVE_TOLERANCE = 1e-5;
+
+    /** A sum near 0 keeps the rounding errors of its terms. */
+    private static final double ABSOLUTE_TOLERANCE = 1e-12;
 
     private ResponseComparison() {}
 
     /** Returns the path and the values of the first difference. */
-    static Optional<String> findDifference(String path, JsonNode expected, JsonNode actual) {
+    public static Optional<String> findDifference(String path, JsonNode expected, JsonNode actual) {
         if (path.endsWith(".error") && expected.isObject()) {
             return findDifference(path + ".type", findRootType(expected), findRootType(actual));
         }
@@ -36,10 +39,14 @@ final class ResponseComparison {
         boolean equal = expected.equals(actual)
                 // Tidemark numbers the writes of all shards and indexes in one sequence.
                 || (path.endsWith("._seq_no") && expected.isNumber() && actual.isNumber())
+                // OpenSearch prints these as booleans in stats, and as strings elsewhere.
+                || (path.endsWith("_as_string")
+                        && expected.isBoolean()
+                        && expected.asString().equals(actual.asString("")))
                 || (expected.isFloatingPointNumber()
                         && actual.isFloatingPointNumber()
                         && Math.abs(expected.asDouble() - actual.asDouble())
-                                <= RELATIVE_TOLERANCE * Math.abs(expected.asDouble()));
+                                <= RELATIVE_TOLERANCE * Math.abs(expected.asDouble()) + ABSOLUTE_TOLERANCE);
         return equal
                 ? Optional.empty()
                 : Optional.of(path + ": expected " + abbreviate(expected) + ", got " + abbreviate(actual));
@@ -52,8 +59,8 @@ final class ResponseComparison {
                 : error.path("type");
     }
 
-    private static String abbreviate(JsonNode value) {
-        String text = value.isMissingNode() ? "nothing" : value.toString();
+    static String abbreviate(JsonNode value) {
+        String text = value.isMissingNode() ? "nothing" : (value.isArray() ? value.size() + " elements " : "") + value;
         return text.substring(0, Math.min(text.length(), 250));
     }
 }

@@ -1,6 +1,6 @@
-package dev.tidemark.cli;
+package dev.tidemark.cli.differential;
 
-import static dev.tidemark.cli.RandomJson.createObject;
+import static dev.tidemark.cli.differential.RandomJson.createObject;
 
 import dev.tidemark.core.Json;
 import java.time.Instant;
@@ -10,7 +10,7 @@ import java.util.List;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Seeded documents and field values for the mapping in {@code differential/index.json}. */
-record DifferentialDocuments(RandomJson random) {
+public record DifferentialDocuments(RandomJson random) {
     private static final List<String> WORDS =
             List.of(("red the shoes blue coat of running jacket Vintage leather shirt tee sneakers café Cafe "
                             + "and dresses dress wool-blend men's Größe Häuser chevaux XL 2024 runs U.S.A. silk 日本 boots")
@@ -24,7 +24,7 @@ record DifferentialDocuments(RandomJson random) {
              "u33db", "POINT (1 2)", [1, 2], [181, 0], [1, 2, 3], {"lat": 1, "lon": "2"}, {"lat": 1},
              {"type": "Point", "coordinates": [1, 2]}, [[1, 2], "3,4"]]""";
 
-    ObjectNode createDocument(int rank) {
+    public ObjectNode createDocument(int rank) {
         return createObject(
                 "rank", rank,
                 "title", createText(5),
@@ -58,7 +58,7 @@ record DifferentialDocuments(RandomJson random) {
     }
 
     /** Returns a document with one value that its field may or may not accept. */
-    ObjectNode createOddDocument() {
+    public ObjectNode createOddDocument() {
         var values = Json.MAPPER.readTree(ODD_VALUES);
         return createObject(
                 random.pickOne(
@@ -83,7 +83,7 @@ record DifferentialDocuments(RandomJson random) {
                 " ", random.createList(1, maxWordCount, () -> WORDS.get(random.nextSkewedInt(WORDS.size()))));
     }
 
-    Object createValue(String field) {
+    public Object createValue(String field) {
         Instant time = Instant.parse("2024-01-01T00:00:00Z").plusMillis(random.nextInt(9000) * 3_600_250L);
         return switch (field) {
             case "brand", "brand.folded" ->

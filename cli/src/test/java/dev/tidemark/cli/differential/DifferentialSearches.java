@@ -1,13 +1,13 @@
-package dev.tidemark.cli;
+package dev.tidemark.cli.differential;
 
-import static dev.tidemark.cli.RandomJson.createObject;
+import static dev.tidemark.cli.differential.RandomJson.createObject;
 
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Seeded search bodies for {@link DifferentialDocuments}. */
-record DifferentialSearches(RandomJson random, DifferentialDocuments documents) {
+public record DifferentialSearches(RandomJson random, DifferentialDocuments documents) {
     private static final String[] TEXT_FIELDS = {
         "title",
         "description",
@@ -26,7 +26,7 @@ record DifferentialSearches(RandomJson random, DifferentialDocuments documents) 
     private static final String[] NUMBER_FIELDS = {"rank", "stock", "sizes", "price", "rating", "seller.age"};
 
     /** Creates a search. Unless {@code scored}, its order is total without scores or doc ids. */
-    ObjectNode createSearch(boolean scored) {
+    public ObjectNode createSearch(boolean scored) {
         List<Object> sort = new ArrayList<>(random.createList(scored ? 1 : 0, 2, () -> createSortColumn(scored)));
         // As the first column, these modes make OpenSearch fail or skip hits.
         if (!sort.isEmpty() && random.nextInt(5) == 0) {
@@ -62,7 +62,7 @@ record DifferentialSearches(RandomJson random, DifferentialDocuments documents) 
         return search;
     }
 
-    Object createSourceFilter() {
+    public Object createSourceFilter() {
         List<String> paths = random.createList(
                 1,
                 3,
@@ -95,7 +95,7 @@ record DifferentialSearches(RandomJson random, DifferentialDocuments documents) 
                 random.pickOne("sold", "created", "day"));
     }
 
-    ObjectNode createQuery(int depth) {
+    public ObjectNode createQuery(int depth) {
         String field = random.nextInt(8) == 0 ? random.pickOne("title", "absent") : pickValueField();
         Object value = documents.createValue(field);
         Object boost = random.maybe(20, random.pickOne(0.5, 2, 3));

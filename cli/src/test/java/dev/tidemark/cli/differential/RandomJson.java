@@ -1,4 +1,4 @@
-package dev.tidemark.cli;
+package dev.tidemark.cli.differential;
 
 import dev.tidemark.core.Json;
 import java.util.ArrayList;
@@ -9,17 +9,17 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Seeded choices, and the construction of JSON with optional properties. */
-final class RandomJson {
+public final class RandomJson {
     private static final Object ABSENT = new Object();
 
     private final Random random;
 
-    RandomJson(long seed) {
+    public RandomJson(long seed) {
         random = new Random(seed);
     }
 
     /** Returns an object of alternating keys and values, without the values that {@link #maybe} omitted. */
-    static ObjectNode createObject(Object... keysAndValues) {
+    public static ObjectNode createObject(Object... keysAndValues) {
         ObjectNode object = Json.MAPPER.createObjectNode();
         for (int i = 0; i < keysAndValues.length; i += 2) {
             if (!ABSENT.equals(keysAndValues[i + 1])) {
@@ -29,11 +29,11 @@ final class RandomJson {
         return object;
     }
 
-    Object maybe(int percent, Object value) {
+    public Object maybe(int percent, Object value) {
         return nextInt(100) < percent ? value : ABSENT;
     }
 
-    int nextInt(int bound) {
+    public int nextInt(int bound) {
         return random.nextInt(bound);
     }
 
@@ -43,11 +43,20 @@ final class RandomJson {
     }
 
     @SafeVarargs
-    final <T> T pickOne(T... choices) {
+    public final <T> T pickOne(T... choices) {
         return choices[nextInt(choices.length)];
     }
 
-    <T> List<T> createList(int minSize, int maxSize, Supplier<T> element) {
+    <T> T pickElement(List<T> choices) {
+        return choices.get(nextInt(choices.size()));
+    }
+
+    /** Returns true with a probability of {@code percent}. */
+    boolean nextBoolean(int percent) {
+        return nextInt(100) < percent;
+    }
+
+    public <T> List<T> createList(int minSize, int maxSize, Supplier<T> element) {
         List<T> list = new ArrayList<>();
         for (int size = minSize + nextInt(maxSize - minSize + 1); list.size() < size; ) {
             list.add(element.get());

@@ -1,0 +1,249 @@
+package dev.tidemark.cli.differential;
+
+import static dev.tidemark.cli.differential.RandomJson.createObject;
+
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestResponse;
+import dev.tidemark.rig.client.RestTarget;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Compares the two systems on the index, documents and searches of one seed. */
+public final class GeneratedComparison {
+    private static final int SEARCH_COUNT = 400;
+    private static final int MAX_DIFFERENCE_COUNT = 8;
+    private static final int BULK_SIZE = 100;
+
+    /** OpenSearch never answers about one generated search in 5,000. */
+    private static final Duration ORACLE_TIMEOUT = Duration.ofSeconds(15);
+
+    private final RestTarget oracle;
+    private final RestTarget tidemark;
+    private final DifferenceReport report;
+    private final String indexName;
+    private final RandomJson random;
+    private final GeneratedIndex index;
+    private final StringBuilder bulkLines = new StringBuilder();
+    private int documentCount;
+    private int differenceCount;
+
+    public GeneratedComparison(RestTarget oracle, RestTarget tidemark, DifferenceReport report, long seed) {
+        this.oracle = oracle;
+        this.tidemark = tidemark;
+        this.report = report;
+        indexName = "generated-" + seed;
+        // The first numbers of java.util.Random are similar for consecutive seeds.
+        random = new RandomJson(new SplittableRandom(seed).nextLong());
+        index = new GeneratedIndex(random);
+    }
+
+    /** Creates the index with its first documents, which Tidemark flushes if the searches start late enough. */
+    public void createIndex() throws IOException {
+        ObjectNode definition = index.getDefinition();
+        ObjectNode oracleDefinition = definition.deepCopy();
+        // One segment keeps OpenSearch's doc ids, which break its ties, in the order of the writes.
+        oracleDefinition.withObjectProperty("settings").put("refresh_interval", -1);
+        ComparedResponses responses = sendRequests("PUT", "", oracleDefinition, definition);
+        report.countRequest("generated index: " + responses.describeOutcome());
+        responses.findDifference().ifPresent(difference -> addDifference(difference, "PUT"));
+        if (responses.expectedStatus() == 200 && differenceCount == 0) {
+            loadDocuments();
+        }
+    }
+
+    /** Writes further documents, compares the searches, and deletes the index. */
+    public void compareSearches() throws IOException {
+        if (documentCount > 0) {
+            loadDocuments();
+            oracle.execute(RestRequest.create("POST", "/" + indexName + "/_refresh"))
+                    .requireJson();
+            index.listFields(GeneratedField::hasDocValues).stream()
+                    .takeWhile(_ -> differenceCount == 0)
+                    .forEach(this::compareIndexedValues);
+        }
+        // After a difference in a write, most searches would differ too.
+        if (documentCount > 0 && differenceCount == 0) {
+            SearchGenerator searches = new SearchGenerator(index);
+            for (int i = 0; i < SEARCH_COUNT && differenceCount < MAX_DIFFERENCE_COUNT; i++) {
+                comparePages(searches.createSearch());
+            }
+        }
+        if (differenceCount > 0) {
+            report.writeAttachment(indexName + ".json", index.getDefinition().toString());
+            report.writeAttachment(indexName + ".ndjson", bulkLines);
+        }
+        for (RestTarget target : List.of(oracle, tidemark)) {
+            target.execute(RestRequest.create("DELETE", "/" + indexName));
+        }
+    }
+
+    private void loadDocuments() throws IOException {
+        boolean allowsArrays = random.nextBoolean(65);
+        int endRank = documentCount + random.pickOne(3, 40, 150, 150, 700);
+        while (documentCount < endRank) {
+            List<ObjectNode> sources = new ArrayList<>();
+            int startOffset = bulkLines.length();
+            for (; documentCount < endRank && sources.size() < BULK_SIZE; documentCount++) {
+                appendAction("index", documentCount, index.createDocument(documentCount, allowsArrays), sources);
+                // Each document is the target of at most one later action, so none follows a delete.
+                if (!index.isScored() && documentCount % 2 == 0 && random.nextBoolean(40)) {
+                    int rank = documentCount / 2;
+                    appendAction(
+                            random.pickOne("index", "delete"), rank, index.createDocument(rank, allowsArrays), sources);
+                }
+            }
+            compareBulk(bulkLines.substring(startOffset), sources);
+        }
+        tidemark.executeWithRetries(RestRequest.create("POST", "/" + indexName + "/_refresh"), Duration.ofMinutes(2))
+                .requireJson();
+    }
+
+    private void appendAction(String action, int rank, ObjectNode source, List<ObjectNode> sources) {
+        bulkLines
+                .append(createObject(action, createObject("_id", Integer.toString(rank))))
+                .append('\n');
+        if (!action.equals("delete")) {
+            bulkLines.append(source).append('\n');
+        }
+        sources.add(source);
+    }
+
+    private void compareBulk(String lines, List<ObjectNode> sources) throws IOException {
+        RestRequest request = RestRequest.create("POST", "/" + indexName + "/_bulk", lines);
+        var pending = oracle.send(request);
+        JsonNode actualItems = tidemark.execute(request).requireJson().required("items");
+        JsonNode expectedItems = pending.join().requireJson().required("items");
+        for (int i = 0; i < sources.size(); i++) {
+            JsonNode expected = expectedItems.get(i).iterator().next();
+            JsonNode actual = actualItems.get(i).iterator().next();
+            var responses = new ComparedResponses(
+                    sources.get(i),
+                    expected.required("status").asInt(),
+                    expected,
+                    actual.required("status").asInt(),
+                    actual);
+            report.countRequest("generated bulk item: " + responses.describeOutcome());
+            responses
+                    .findDifference()
+                    .ifPresent(difference -> addDifference(difference, "_bulk " + responses.request()));
+        }
+    }
+
+    /** Compares the lowest and highest value of {@code field} in every document. */
+    private void compareIndexedValues(GeneratedField field) {
+        List<Object> sort = new ArrayList<>(List.of(MappingGenerator.UNIQUE_FIELD));
+        for (String mode : List.of("min", "max")) {
+            sort.add(
+                    field.hasType("geo_point")
+                            ? createObject("_geo_distance", createObject(field.name(), "0,0", "mode", mode))
+                            : createObject(field.name(), createObject("mode", mode)));
+        }
+        ComparedResponses responses =
+                sendSearch(createObject("size", documentCount, "sort", sort, "_source", field.sourceName()));
+        report.countRequest("generated search: " + responses.describeOutcome());
+        JsonNode hits = responses.expected().at("/hits/hits");
+        responses
+                .findDifference()
+                .ifPresent(difference -> addDifference(
+                        difference,
+                        field.definition() + " "
+                                + IntStream.range(0, hits.size())
+                                        .filter(i -> ResponseComparison.findDifference(
+                                                        "",
+                                                        hits.get(i),
+                                                        responses.actual().at("/hits/hits/" + i))
+                                                .isPresent())
+                                        .mapToObj(i -> hits.get(i).path("_source"))
+                                        .limit(3)
+                                        .toList()));
+    }
+
+    private void comparePages(ObjectNode search) {
+        JsonNode hits = compareSearch(search).at("/hits/hits");
+        while (hits.path(0).has("sort") && random.nextBoolean(35)) {
+            search.set("search_after", hits.get(hits.size() - 1).get("sort")).remove(List.of("from", "aggs"));
+            hits = compareSearch(search).at("/hits/hits");
+        }
+    }
+
+    /** Records any difference, and returns the expected response. */
+    private JsonNode compareSearch(ObjectNode search) {
+        ComparedResponses responses = sendSearch(search);
+        String outcome = responses.describeOutcome();
+        Optional<String> difference = responses.findDifference();
+        if (difference.isPresent()) {
+            KnownDifferences known = new KnownDifferences(index, this::sendSearch);
+            outcome = "differs: "
+                    + known.explainError(responses).orElseGet(() -> {
+                        ComparedResponses minimal = minimizeSearch(responses);
+                        return minimal.findDifference()
+                                .flatMap(_ -> known.explainResults(minimal))
+                                .orElseGet(() -> {
+                                    addDifference(
+                                            minimal.findDifference().orElse("only once: " + difference.get()),
+                                            "_search " + minimal.request());
+                                    return "unexplained";
+                                });
+                    });
+        }
+        report.countRequest("generated search: " + outcome);
+        return responses.expected();
+    }
+
+    private ComparedResponses minimizeSearch(ComparedResponses responses) {
+        return sendSearch(RequestMinimizer.minimizeBody(responses.request(), candidate -> {
+            if (!hasTotalOrder(candidate)) {
+                return false;
+            }
+            ComparedResponses reduced = sendSearch(candidate);
+            return reduced.hasSameStatuses(responses)
+                    && reduced.findDifference().isPresent();
+        }));
+    }
+
+    private boolean hasTotalOrder(ObjectNode search) {
+        return index.isScored()
+                || search.path("size").asInt(1) == 0
+                || search.path("sort")
+                        .valueStream()
+                        .anyMatch(column -> column.has("_id") || column.has(MappingGenerator.UNIQUE_FIELD));
+    }
+
+    private ComparedResponses sendSearch(ObjectNode search) {
+        ComparedResponses responses = sendRequests(
+                "POST",
+                "/_search?typed_keys=true&allow_partial_search_results=false",
+                ReferenceSearch.rewriteRequest(indexName, search),
+                search);
+        ReferenceSearch.restoreResponse(search, responses.expected());
+        return responses;
+    }
+
+    private ComparedResponses sendRequests(String method, String endpoint, ObjectNode oracleBody, ObjectNode body) {
+        String path = "/" + indexName + endpoint;
+        RestResponse actual =
+                tidemark.send(RestRequest.create(method, path, body)).join();
+        RestResponse expected = KnownDifferences.exhaustsOpenSearch(actual)
+                ? null
+                : oracle.send(RestRequest.create(method, path, oracleBody).withTimeout(ORACLE_TIMEOUT))
+                        .exceptionally(_ -> null)
+                        .join();
+        if (expected == null) {
+            return new ComparedResponses(body, 504, createObject(), actual.status(), actual.parseJson());
+        }
+        return new ComparedResponses(
+                body, expected.status(), expected.parseJson(), actual.status(), actual.parseJson());
+    }
+
+    private void addDifference(String difference, String request) {
+        differenceCount++;
+        report.addDifference(difference + " <- " + indexName + " " + request);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tidemark.cli.differential;
+
+import static dev.tidemark.cli.differential.RandomJson.createObject;
+
+import dev.tidemark.rig.client.RestResponse;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Recognizes the differences of generated searches that docs/compatibility.md explains. */
+record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedResponses> searcher) {
+    private static final Pattern ROUNDED_DATE_ERROR =
+            Pattern.compile("failed to parse date field \\[([^]]* [AP]M|\\d+-W\\d+-\\d)]");
+
+    /** Returns whether Tidemark has refused a histogram on which OpenSearch may add empty buckets without end. */
+    static boolean exhaustsOpenSearch(RestResponse actual) {
+        return actual.status() == 400
+                && actual.describe().matches("(?s).*(is too small for the value|too_many_buckets).*");
+    }
+
+    /** Returns the name of the documented reason why only one system rejects a search. */
+    Optional<String> explainError(ComparedResponses responses) {
+        if (responses.expectedStatus() == 400 && responses.actualStatus() == 200) {
+            return explainRejection(responses);
+        }
+        if (responses.expectedStatus() == 200 && responses.actualStatus() == 400) {
+            return Optional.of("invalid clause beside one that matches nothing")
+                    .filter(_ -> hasRejectedClause(responses));
+        }
+        return Optional.empty();
+    }
+
+    private Optional<String> explainRejection(ComparedResponses responses) {
+        String error = responses.expected().path("error").toString();
+        if (ROUNDED_DATE_ERROR.matcher(error).find()) {
+            return Optional.of("rounded date with a weekday or AM and PM");
+        }
+        if (error.contains("Cannot search on field")
+                && responses.request().findValues("fields").toString().contains("*")) {
+            return Optional.of("pattern that matches an unsearchable field");
+        }
+        return Optional.empty();
+    }
+
+    /** Returns whether both systems reject a part of the query, and Tidemark for the same reason as the whole. */
+    private boolean hasRejectedClause(ComparedResponses responses) {
+        return RequestMinimizer.listQueries(responses.request()).stream()
+                .map(query -> searcher.apply(createObject("query", query)))
+                .anyMatch(part -> part.expectedStatus() >= 400
+                        && part.actual().path("error").equals(responses.actual().path("error")));
+    }
+
+    /** Returns the name of the documented difference between the results of a minimal search. */
+    Optional<String> explainResults(ComparedResponses responses) {
+        if (responses.expectedStatus() != 200 || responses.actualStatus() != 200) {
+            return Optional.empty();
+        }
+        for (JsonNode range : responses.request().findParents("time_zone")) {
+            if (range.valueStream().anyMatch(bound -> bound.asString().matches("-?\\d{7,}(\\|\\|.*)?|0(\\|\\|.*)?"))) {
+                return Optional.of("time_zone with an epoch bound");
+            }
+        }
+        String difference = responses.findDifference().orElseThrow();
+        if (difference.matches(".*: expected \".*-\\d+\\.\\d{1,3}(-.*)?\", got .*")) {
+            return Optional.of("negative, fractional epoch_second");
+        }
+        for (GeneratedField field : index.listFields(field -> field.hasType("boolean") && !field.hasDocValues())) {
+            if (responses.request().findValue(field.name()) != null && hasEqualMatches(responses.request())) {
+                return Optional.of("score of both values of a boolean without doc values");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean hasEqualMatches(ObjectNode search) {
+        return search.has("query")
+                && searcher.apply(search.deepCopy()
+                                .set(
+                                        "query",
+                                        createObject("constant_score", createObject("filter", search.get("query")))))
+                        .findDifference()
+                        .isEmpty();
+    }
+}
