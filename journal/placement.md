@@ -45,3 +45,20 @@ copies; three of those are moves that even out the last round.
 
 One copy per *replica* that is current would take 3 rounds. But each of the first nodes would then send four copies at once, while
 those nodes alone carry the read point and the searches.
+
+## Groups of shards
+
+2027-01-08. Each node that a search calls costs a request, a parse and spare hits. We guessed that new generations were scattered, but they
+already had identical groups. Growth scattered them. The balancer now breaks its ties by `ShardGroups`, with the same number of copies moved.
+The table has the nodes per search after growth from 3 nodes and 2 copies, from `MembershipTest`.
+
+| shards, copies, nodes | before | after | minimum |
+| --- | --- | --- | --- |
+| 6, 4, 12 | 3.2 | 3.2 | 3 |
+| 12, 2, 6 | 4.0 | 3.0 | 3 |
+| 12, 4, 12 | 3.8 | 3.0 | 3 |
+| 24, 4, 24 | 7.8 | 6.9 | 6 |
+| 120, 3, 60 | 29.6 | 21.0 | 20 |
+| 6, 15, 30 | 2.0 | **2.2** | 2 |
+
+Swaps would reach the minimum, but each costs two copies of a shard, and an upgrade would start them unasked. They were not built.

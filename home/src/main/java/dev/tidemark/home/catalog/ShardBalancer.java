@@ -22,6 +22,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Plans the next placement changes of one region, once, from a report of a relay that has the catalog. A move is a
@@ -43,6 +44,7 @@ final class ShardBalancer {
             List<List<String>> nodesByShard,
             int copyCount,
             CopyQuotas quotas,
+            ShardGroups groups,
             Map<String, Integer> copyCounts) {
         List<String> getNodes(ShardId shard) {
             return nodesByShard.get(shard.shardNumber());
@@ -182,7 +184,14 @@ final class ShardBalancer {
         boolean serving = index.getActiveGeneration(status.region()).number() == generation.number();
         placements.put(
                 new GenerationId(index.id(), generation.number()),
-                new Placement(shards, serving, nodesByShard, copyCount, quotas, copyCounts));
+                new Placement(
+                        shards,
+                        serving,
+                        nodesByShard,
+                        copyCount,
+                        quotas,
+                        new ShardGroups(activeNodes, nodesByShard, copyCount),
+                        copyCounts));
     }
 
     private void dropSurplusCopies(Placement placement, ShardId shard) {
@@ -209,7 +218,7 @@ final class ShardBalancer {
                     ? countRecovering(placement, shard) == 0
                     : nodes.size() < placement.copyCount() && hasIdleSource(placement, shard);
             if (due) {
-                findTarget(placement, nodes).ifPresent(target -> {
+                findTarget(placement, shard).ifPresent(target -> {
                     drainingNode.ifPresent(node -> removeCopy(placement, shard, node));
                     addCopy(placement, shard, target);
                     shards.add(shard);
@@ -218,11 +227,12 @@ final class ShardBalancer {
         }
     }
 
-    /** Waits for a busy node rather than exceed the quota of another. */
-    private Optional<String> findTarget(Placement placement, List<String> holders) {
+    /** Waits for a busy node rather than exceed the quota of another, or leave the shard's group. */
+    private Optional<String> findTarget(Placement placement, ShardId shard) {
         return targets.stream()
-                .filter(node -> !holders.contains(node))
+                .filter(node -> !placement.getNodes(shard).contains(node))
                 .min(Comparator.comparingInt(placement::getAdditionCost)
+                        .thenComparing(node -> !placement.groups().isInNodeGroup(node, shard))
                         .thenComparing(this::isBusy)
                         .thenComparing(orderTargets(placement)))
                 .filter(node -> !isBusy(node));
@@ -244,17 +254,21 @@ final class ShardBalancer {
                     .filter(node -> !isBusy(node))
                     .sorted(orderTargets(placement))
                     .toList();
-            moved = targets.stream()
-                    .sorted(orderSources(placement))
-                    .anyMatch(source -> tryMove(placement, source, idleTargets, evensTotals));
+            List<String> sources =
+                    targets.stream().sorted(orderSources(placement)).toList();
+            moved = Stream.of(true, false)
+                    .anyMatch(joinsGroup -> sources.stream()
+                            .anyMatch(source -> tryMove(placement, source, idleTargets, evensTotals, joinsGroup)));
         }
     }
 
     /**
      * Each move brings the generation closer to its quotas, or keeps its distance and leaves the target no more loaded
-     * than the source, so the moves end.
+     * than the source, so the moves end. With {@code joinsGroup}, a copy moves only from outside its {@link ShardGroups
+     * group} into it.
      */
-    private boolean tryMove(Placement placement, String source, List<String> orderedTargets, boolean evensTotals) {
+    private boolean tryMove(
+            Placement placement, String source, List<String> orderedTargets, boolean evensTotals, boolean joinsGroup) {
         for (String target : orderedTargets) {
             int cost = placement.getRemovalCost(source) + placement.getAdditionCost(target);
             boolean lowersTotal = evensTotals && loads.getLoadWithOneMore(target) <= loads.getLoadWithOneLess(source);
@@ -266,6 +280,9 @@ final class ShardBalancer {
                 if (nodes.size() == placement.copyCount()
                         && nodes.contains(source)
                         && !nodes.contains(target)
+                        && (!joinsGroup
+                                || (placement.groups().isInNodeGroup(target, shard)
+                                        && !placement.groups().isInNodeGroup(source, shard)))
                         && countRecovering(placement, shard) == 0) {
                     removeCopy(placement, shard, source);
                     addCopy(placement, shard, target);

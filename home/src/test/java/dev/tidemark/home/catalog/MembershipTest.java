@@ -21,18 +21,24 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The operator's changes, and the steps that follow from the reports of region {@code eu}. */
 class MembershipTest {
@@ -151,6 +157,44 @@ class MembershipTest {
         }
         assertThat(roundSizes).startsWith(3, 6, 12, 24, 30).hasSizeLessThanOrEqualTo(7);
         assertThat(countCopiesByNode().values()).hasSize(30).containsOnly(3L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 4, 12", "12, 4, 12", "6, 15, 30", "24, 4, 24", "8, 3, 6", "120, 3, 60", "12, 2, 6"})
+    void givesNodesIdenticalGroupsOfShards(int shardCount, int copyCount, int nodeCount) {
+        maxMoveCount = 0;
+        createIndex("grown", shardCount, 1);
+        IntStream.range(3, nodeCount).forEach(i -> addNode("new-" + i, "eu", Role.INDEX));
+        setReplicaCounts("eu:" + (copyCount - 1));
+        while (reconcileOnce()) {
+            completeCopies();
+        }
+        createIndex("created", shardCount, 1);
+
+        double minFanOut = (double) nodeCount / copyCount;
+        assertThat(computeMeanFanOut("created")).isEqualTo(minFanOut);
+        assertThat(computeMeanFanOut("grown")).isLessThan(1.2 * minFanOut);
+    }
+
+    /** Returns how many nodes cover all shards, if one is given and the others are chosen greedily. */
+    private double computeMeanFanOut(String index) {
+        long indexId = catalog.getIndex(index).id();
+        Collection<Set<ShardId>> shardSets = listCopies().stream()
+                .filter(copy -> copy.shard().indexId() == indexId)
+                .collect(groupingBy(Copy::node, TreeMap::new, Collectors.mapping(Copy::shard, Collectors.toSet())))
+                .values();
+        int callCount = 0;
+        for (Set<ShardId> first : shardSets) {
+            Set<ShardId> remaining = new HashSet<>();
+            shardSets.forEach(remaining::addAll);
+            for (Set<ShardId> next = first; remaining.removeAll(next); callCount++) {
+                next = Collections.max(
+                        shardSets,
+                        Comparator.comparingLong(shards ->
+                                shards.stream().filter(remaining::contains).count()));
+            }
+        }
+        return (double) callCount / shardSets.size();
     }
 
     @Test
