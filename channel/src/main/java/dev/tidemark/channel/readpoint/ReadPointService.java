@@ -255,6 +255,9 @@ public final class ReadPointService implements RelayObserver {
             return;
         }
         Tick point = getPublishedTick();
+        if (register.getSyncedTick().seqNo() <= Math.max(point.seqNo(), proposedTick.seqNo())) {
+            return;
+        }
         new CandidateSelector(
                         region,
                         replicas,

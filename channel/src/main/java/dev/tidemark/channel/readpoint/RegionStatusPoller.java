@@ -16,6 +16,11 @@ public final class RegionStatusPoller {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_AGE = Duration.ofSeconds(1);
 
+    /** This many replicas make a status as costly as one more node does, up to {@link #MAX_INTERVAL_COUNT} intervals. */
+    private static final int REPLICAS_PER_NODE = 4;
+
+    private static final int MAX_INTERVAL_COUNT = 5;
+
     /** @param nanoTime when the status was requested */
     record PolledStatus(long nanoTime, RegionStatus status) {}
 
@@ -52,10 +57,17 @@ public final class RegionStatusPoller {
         return this;
     }
 
+    private int computeIntervalCount(RegionStatus status) {
+        int replicaCount =
+                status.replicas().values().stream().mapToInt(List::size).sum();
+        return Math.max(
+                Math.ceilDiv(status.replicas().size(), nodesPerInterval),
+                Math.min(MAX_INTERVAL_COUNT, replicaCount / REPLICAS_PER_NODE / nodesPerInterval));
+    }
+
     private void pollRelay() {
         PolledStatus last = latest;
-        if (last != null
-                && ++skippedPollCount < Math.ceilDiv(last.status().replicas().size(), nodesPerInterval)) {
+        if (last != null && ++skippedPollCount < computeIntervalCount(last.status())) {
             return;
         }
         List<String> relays =

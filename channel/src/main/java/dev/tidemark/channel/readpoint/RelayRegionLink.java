@@ -31,6 +31,9 @@ public final class RelayRegionLink implements RegionLink {
     /** A status lists every replica, so the index nodes of a region together poll at most 200 times a second. */
     private static final int NODES_PER_POLL_INTERVAL = 20;
 
+    /** A report lists every replica, so one for each replica's tick would cost the square of their count. */
+    private static final Duration REPORT_GAP_PER_REPLICA = Duration.ofNanos(200_000);
+
     private final RoleContext context;
     private final Consumer<View> listener;
     private final CatalogCache catalogs;
@@ -40,6 +43,7 @@ public final class RelayRegionLink implements RegionLink {
     // Guarded by this.
     private final Map<ShardId, ReplicaStatus> replicas = new LinkedHashMap<>();
     private boolean reportScheduled;
+    private long lastChangeReportNanos;
 
     // Confined to the loop.
     private final Map<String, Long> replyNanosByRelay = new HashMap<>();
@@ -59,6 +63,7 @@ public final class RelayRegionLink implements RegionLink {
         catalogs = new CatalogCache(context);
         processId = context.random().nextLong();
         startNanos = context.loop().getNanoTime();
+        lastChangeReportNanos = startNanos;
     }
 
     /**
@@ -97,15 +102,28 @@ public final class RelayRegionLink implements RegionLink {
     private void scheduleReport() {
         if (!reportScheduled) {
             reportScheduled = true;
-            context.loop().execute(this::sendReport);
+            long gapNanos = Math.min(replicas.size() * REPORT_GAP_PER_REPLICA.toNanos(), HEARTBEAT_INTERVAL.toNanos());
+            long nowNanos = context.loop().getNanoTime();
+            long delayNanos = Math.max(0, lastChangeReportNanos + gapNanos - nowNanos);
+            lastChangeReportNanos = nowNanos + delayNanos;
+            context.loop().schedule(Duration.ofNanos(delayNanos), this::sendChangeReport);
         }
     }
 
-    private void sendReport() {
-        List<ReplicaStatus> statuses;
+    private void sendChangeReport() {
         synchronized (this) {
             reportScheduled = false;
-            statuses = List.copyOf(replicas.values());
+        }
+        sendReport();
+    }
+
+    private void sendReport() {
+        Tick point = position == null ? Tick.ZERO : position.point();
+        List<ReplicaStatus> statuses;
+        synchronized (this) {
+            statuses = replicas.values().stream()
+                    .map(status -> status.omitTicksBefore(point))
+                    .toList();
         }
         sequence++;
         long nowNanos = context.loop().getNanoTime();

@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +45,19 @@ public record ReplicaStatus(
 
     /** Returns this status with only the oldest tick, the newest, and {@code point} if it is held. */
     ReplicaStatus abridgeTicks(Tick point) {
-        List<Tick> ticks = new ArrayList<>(3);
+        return retainTicks(point::equals);
+    }
+
+    /** Returns this status without the ticks that no relay can still propose. One may be two ticks behind {@code point}. */
+    ReplicaStatus omitTicksBefore(Tick point) {
+        return retainTicks(tick -> tick.seqNo() >= point.seqNo() || tick.number() >= point.number() - 2);
+    }
+
+    /** It always keeps the oldest tick and the newest. */
+    private ReplicaStatus retainTicks(Predicate<Tick> isRetained) {
+        List<Tick> ticks = new ArrayList<>();
         for (int i = 0; i < heldTicks.size(); i++) {
-            if (i == 0 || i == heldTicks.size() - 1 || heldTicks.get(i).equals(point)) {
+            if (i == 0 || i == heldTicks.size() - 1 || isRetained.test(heldTicks.get(i))) {
                 ticks.add(heldTicks.get(i));
             }
         }

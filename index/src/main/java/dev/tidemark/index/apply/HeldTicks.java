@@ -68,8 +68,18 @@ public final class HeldTicks {
             }
             if (!kept) {
                 ticks.remove(held.getSeqNo());
-                releaser.accept(held);
+                releaseTick(held);
             }
+        }
+    }
+
+    /** Closing a reference blocks only if it is the last one, and the ticks of an idle shard share one snapshot. */
+    private void releaseTick(HeldTick held) {
+        Map.Entry<Long, HeldTick> next = ticks.higherEntry(held.getSeqNo());
+        if (next != null && next.getValue().snapshot().equals(held.snapshot())) {
+            held.close();
+        } else {
+            releaser.accept(held);
         }
     }
 

@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class ShardApplier {
+    /** At ticks of this level, one in 16, even an idle shard asks its writer for a snapshot, which starts a due flush. */
+    private static final int IDLE_REFRESH_LEVEL = 4;
+
+    /** Exceeds the size of a batch that has only a tick. */
+    private static final int MAX_TICK_BYTES = 32;
+
     /** The replica that owns the applier. */
     public interface Owner {
         /** Returns the tick that must not be skipped. */
@@ -50,6 +56,9 @@ public final class ShardApplier {
 
     /** Null once the writer is exact. */
     private @Nullable Backfill backfill;
+
+    /** The newest exact snapshot, if no record has been applied since. This applier holds no reference to it. */
+    private @Nullable Snapshot currentSnapshot;
 
     private @Nullable Checkpoint gap;
     private @Nullable Tick appliedTick;
@@ -144,6 +153,10 @@ public final class ShardApplier {
     private void runStep(List<Batch> batches, long endSeqNo, @Nullable Tick endTick) {
         stepRunning = true;
         dispatchedSeqNo = endSeqNo;
+        if (endTick != null && tryReuseSnapshot(batches, endSeqNo, endTick)) {
+            return;
+        }
+        currentSnapshot = null;
         long afterSeqNo = appliedSeqNo;
         ApplyStep.RecordSink sink = backfill == null
                 ? record -> writer.applyRecord(record, ShardWriter.Mode.LIVE)
@@ -173,6 +186,26 @@ public final class ShardApplier {
                 });
     }
 
+    /** Completes a step without documents on the event loop, and returns whether it was one. */
+    private boolean tryReuseSnapshot(List<Batch> batches, long endSeqNo, Tick endTick) {
+        Snapshot snapshot = currentSnapshot;
+        if (snapshot == null
+                || endTick.getLevel() >= IDLE_REFRESH_LEVEL
+                || !batches.stream().allMatch(ShardApplier::hasOnlyTick)
+                || !snapshot.tryAcquire()) {
+            return false;
+        }
+        finishStep(batches, endSeqNo, endTick);
+        publishSnapshot(endTick, null, snapshot);
+        runNextStep();
+        return true;
+    }
+
+    private static boolean hasOnlyTick(Batch batch) {
+        return batch.payload().length <= MAX_TICK_BYTES
+                && batch.decodeRecords().stream().allMatch(Tick.class::isInstance);
+    }
+
     private void finishStep(List<Batch> batches, long endSeqNo, @Nullable Tick endTick) {
         stepRunning = false;
         appliedSeqNo = endSeqNo;
@@ -195,6 +228,7 @@ public final class ShardApplier {
             backfill = null;
             exactFromSeqNo = tick.seqNo();
         }
+        currentSnapshot = backfill == null ? snapshot : null;
         ShardState state = new ShardState(
                 tick, history, exactFromSeqNo, completesBackfill ? null : progress, writer.getUnindexedDocumentError());
         owner.onSnapshot(new HeldTick(state, snapshot));

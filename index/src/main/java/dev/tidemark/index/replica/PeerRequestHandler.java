@@ -63,7 +63,7 @@ final class PeerRequestHandler {
             throw ApiException.illegalArgument("an index node serves only non-empty ranges with sinceSeqNo 0");
         }
         Generation active = manager.findRegion()
-                .flatMap(region -> region.view().latestCatalog().findIndex(request.indexId()))
+                .flatMap(region -> region.getView().latestCatalog().findIndex(request.indexId()))
                 .map(index ->
                         index.getActiveGeneration(services.context().node().region()))
                 .orElseThrow(() -> ApiException.unavailable("unknown index id [" + request.indexId() + "]"));

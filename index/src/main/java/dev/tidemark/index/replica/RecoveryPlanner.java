@@ -57,7 +57,7 @@ record RecoveryPlanner(RegionSnapshot region, ShardId shard) {
         boolean precedesThisNode = true;
         for (String node : region.listPlacedNodes(shard)) {
             ReplicaStatus peer = peers.get(node);
-            if (node.equals(region.node().name())) {
+            if (node.equals(region.getNode().name())) {
                 precedesThisNode = false;
             } else if (region.isLive(node) && (peer == null || peer.state() == State.BACKFILLING)) {
                 long peerDocumentsDone = peer == null ? 0 : peer.documentsDone();

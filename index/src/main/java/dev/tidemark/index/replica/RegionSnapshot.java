@@ -15,9 +15,46 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Answers one node's questions about placement from one view of its region. Immutable. */
-record RegionSnapshot(NodeSpec node, RegionLink.View view) {
+/** Answers one node's questions about placement from one view of its region. Confined to the event loop. */
+final class RegionSnapshot {
+    private final NodeSpec node;
+    private final RegionLink.View view;
+    private final Map<Long, IndexMetadata> pointIndexes;
+    private final Map<Long, IndexMetadata> latestIndexes;
+    private final Set<ShardId> placedShards;
+
+    /** Reuses what {@code previous} has derived from the same catalogs. */
+    RegionSnapshot(NodeSpec node, RegionLink.View view, @Nullable RegionSnapshot previous) {
+        this.node = node;
+        this.view = view;
+        if (previous != null && previous.hasSameCatalogs(view)) {
+            pointIndexes = previous.pointIndexes;
+            latestIndexes = previous.latestIndexes;
+            placedShards = previous.placedShards;
+        } else {
+            pointIndexes = mapIndexesById(view.pointCatalog());
+            latestIndexes = mapIndexesById(view.latestCatalog());
+            placedShards = collectPlacedShards();
+        }
+    }
+
+    NodeSpec getNode() {
+        return node;
+    }
+
+    RegionLink.View getView() {
+        return view;
+    }
+
+    boolean hasSameCatalogs(RegionLink.View other) {
+        return view.pointCatalog().equals(other.pointCatalog())
+                && view.latestCatalog().equals(other.latestCatalog());
+    }
+
     long getPointSeqNo() {
         return view.point().seqNo();
     }
@@ -40,6 +77,10 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
 
     /** Returns the shards that either catalog places on this node. */
     Set<ShardId> listPlacedShards() {
+        return placedShards;
+    }
+
+    private Set<ShardId> collectPlacedShards() {
         Set<ShardId> shards = new LinkedHashSet<>();
         for (Catalog catalog : List.of(view.pointCatalog(), view.latestCatalog())) {
             for (IndexMetadata index : catalog.indexes()) {
@@ -88,8 +129,7 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
     /** Returns whether {@code shard} is read at the point, or will be once the point reaches the latest catalog. */
     boolean isServed(ShardId shard) {
         return isReadAtPoint(shard)
-                || view.latestCatalog()
-                        .findIndex(shard.indexId())
+                || findLatestIndex(shard)
                         .filter(index ->
                                 index.getActiveGeneration(node.region()).number() == shard.generation())
                         .isPresent();
@@ -117,15 +157,14 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
     /** Returns whether {@code shard} was created after the latest catalog, as it can be while the relays catch up. */
     boolean isAheadOfCatalog(ShardId shard) {
         return shard.indexId() > view.latestCatalog().seqNo()
-                || view.latestCatalog()
-                        .findIndex(shard.indexId())
+                || findLatestIndex(shard)
                         .filter(index -> shard.generation() > findHighestGeneration(index))
                         .isPresent();
     }
 
     /** Returns whether {@code shard} belongs to a rebuild whose index's active generation must catch up first. */
     boolean awaitsActiveGeneration(ShardId shard) {
-        IndexMetadata index = view.latestCatalog().findIndex(shard.indexId()).orElse(null);
+        IndexMetadata index = findLatestIndex(shard).orElse(null);
         if (index == null || index.getActiveGeneration(node.region()).number() == shard.generation()) {
             return false;
         }
@@ -179,18 +218,24 @@ record RegionSnapshot(NodeSpec node, RegionLink.View view) {
     }
 
     private Optional<Generation> findCurrentGeneration(ShardId shard) {
-        return view.latestCatalog()
-                .findIndex(shard.indexId())
+        return findLatestIndex(shard)
                 .filter(index -> index.getTargetGeneration().number() == shard.generation()
                         || index.getActiveGeneration(node.region()).number() == shard.generation())
                 .flatMap(index -> index.findGeneration(shard.generation()));
     }
 
     private Optional<Generation> findPointGeneration(ShardId shard) {
-        return view.pointCatalog()
-                .findIndex(shard.indexId())
+        return Optional.ofNullable(pointIndexes.get(shard.indexId()))
                 .map(index -> index.getActiveGeneration(node.region()))
                 .filter(generation -> generation.number() == shard.generation());
+    }
+
+    private Optional<IndexMetadata> findLatestIndex(ShardId shard) {
+        return Optional.ofNullable(latestIndexes.get(shard.indexId()));
+    }
+
+    private static Map<Long, IndexMetadata> mapIndexesById(Catalog catalog) {
+        return catalog.indexes().stream().collect(Collectors.toMap(IndexMetadata::id, Function.identity()));
     }
 
     private static int findHighestGeneration(IndexMetadata index) {

@@ -89,7 +89,7 @@ final class Replica {
         heldTicks = new HeldTicks(held -> scope.releaseResource(executors.live(), held));
         commitManager = new CommitManager(services, scope, storage, diskExecutor);
         factory = new ApplierFactory(
-                services, scope, shard, generation, () -> host.getRegion().view());
+                services, scope, shard, generation, () -> host.getRegion().getView());
         feed = new ShardFeed(
                 factory, storage, commitManager, host::getRegion, this::addSnapshot, this::addBackfillResult);
         scope.submitTask(diskExecutor, storage::loadCommits, this::openCommits);
@@ -125,6 +125,10 @@ final class Replica {
     /** Returns whether it has reached the read point since it was opened. */
     boolean hasCaughtUp() {
         return caughtUp;
+    }
+
+    boolean isRestoring() {
+        return feed.isRestoring();
     }
 
     boolean isCopying() {

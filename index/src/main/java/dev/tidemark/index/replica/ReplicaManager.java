@@ -188,11 +188,15 @@ public final class ReplicaManager {
     private void acceptView(RegionLink.View view) {
         pointHistory.observePoint(view.point().seqNo());
         services.context().membership().observeCatalog(view.latestCatalog());
-        if (region == null || !region.view().replicas().equals(view.replicas())) {
+        if (region == null || !region.getView().replicas().equals(view.replicas())) {
             reportsPointSeqNo = pointHistory.getRecentSeqNo();
         }
-        region = new RegionSnapshot(services.context().node(), view);
-        updateReplicas();
+        boolean catalogChanged = region == null || !region.hasSameCatalogs(view);
+        region = new RegionSnapshot(services.context().node(), view, region);
+        // Views arrive three times per tick. The timer acts on a new point.
+        if (catalogChanged || openReplicas.values().stream().anyMatch(Replica::isRestoring)) {
+            updateReplicas();
+        }
     }
 
     private void updateReplicas() {
@@ -223,7 +227,7 @@ public final class ReplicaManager {
                 slot.obsoleteCatalogSeqNo = Long.MAX_VALUE;
                 maybeOpenReplica(shard, slot, current.findGeneration(shard).orElseThrow());
             } else if (now - slot.neededNanos > CLOSE_DELAY.toNanos() && !current.isAheadOfCatalog(shard)) {
-                retireShard(shard, slot, current.view());
+                retireShard(shard, slot, current.getView());
             }
             findReplica(shard).ifPresent(replica -> replica.update(budget));
         }
@@ -308,7 +312,7 @@ public final class ReplicaManager {
                         .anyMatch(other -> other.indexId() == shard.indexId()
                                 && current.isReadAtPoint(other)
                                 && current.listPlacedNodes(other)
-                                        .contains(current.node().name())
+                                        .contains(current.getNode().name())
                                 && !findReplica(other).map(Replica::hasCaughtUp).orElse(false));
     }
 
