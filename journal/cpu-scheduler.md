@@ -15,14 +15,14 @@ exactly that long, so the queues were full. From the code, the controllers could
 ## Controllers and constants
 | before | constants | after | constants |
 | --- | --- | --- | --- |
-| `BulkCpuController` | 7 | `CpuScheduler` | 4 |
+| `BulkCpuController` | 7 | `CpuScheduler` | 5 |
 | `BulkExecutor` | 5 | `ReadQueue` | 6 |
 | `StepExecutor` | 3 | | |
 | `CpuHeadroom` | 2 | | |
 | `LiveDelayMonitor` | 0 | | |
 | `SearchWorkers` | 5 | | |
 | Nice values | 2 | | |
-| **6 classes** | **24** | **2 classes** | **10** |
+| **6 classes** | **24** | **2 classes** | **11** |
 
 Both have two pool sizes besides. The scheduler has no feedback loop and no estimate: each decision reads the tasks that are
 runnable at that moment.
@@ -32,7 +32,7 @@ runnable at that moment.
 | --- | --- |
 | Nice values | A woken thread waits for the slice of a niced one: p99 2.8 ms against 0.25 ([rebuild-speed.md](rebuild-speed.md)). |
 | `SCHED_IDLE` | It has the best wake-up latency. But an unprivileged thread can never leave it, so a flush that runs at the cutover keeps it, and beside any busy process it gets 0.3% of a core while it holds locks. |
-| **Yield points** (chosen) | `sched_yield` every 0.25 ms hands the core to any thread that the kernel has queued there, the network's and the collector's included. A task that has waited runs for a seventh of its wait, which is its minimum share. Code without a yield point runs at normal priority. |
+| **Yield points** (chosen) | `sched_yield` every 0.25 ms hands the core to any thread that the kernel has queued there, the network's and the collector's included. A task that has waited runs long enough for its minimum share. Code without a yield point runs at normal priority. |
 
 A profile of `d27396d` on those machines ruled out memory: collections paused 3.6% of the time, and there was no I/O wait and almost no refault.
 Tasks waited for a CPU 55% of the time although 1.3 of 8 cores were idle, and 1.3 cores went to the network's tunnels, outside the JVM.
@@ -41,5 +41,9 @@ runnable threads at each quantum, and leaves an eighth of the CPUs idle.
 
 The same profile had 4% of the node's samples in `madvise` and `load`, for pages that were all cached. `PageLoader` now stops after
 10 s without a disk read by the process, and resumes within 0.5 s of one.
+
+The first run of the scheduler there (`7a6343c`, the first 100 s of a rebuild) refused no search, where `d27396d` refused 162,089. Search p99
+was 118 ms against 602, and lag p99.9 549 against 786. But background work got only 0.5 cores, beside up to 0.9 for the old generation's
+merges. Its minimum was an eighth of a core per task, and a shard's live writes alone need more. The minimum is now a share of the node for each class.
 
 Peer copies of a building generation are paced too, and move chunks of 256 KB: an array of 1 MB is a humongous allocation in a 4 GB heap.

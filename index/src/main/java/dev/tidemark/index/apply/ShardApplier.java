@@ -17,7 +17,9 @@ import dev.tidemark.index.store.Snapshot;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,7 @@ public final class ShardApplier {
     }
 
     /** What all appliers of a node share. */
-    public record Environment(ChannelClient channel, Executor executor, IndexMetrics metrics) {}
+    public record Environment(ChannelClient channel, Executor executor, IndexMetrics metrics, LongSupplier nanoClock) {}
 
     private final Environment environment;
     private final TaskScope scope;
@@ -66,6 +68,9 @@ public final class ShardApplier {
     private long dispatchedSeqNo;
     private long exactFromSeqNo;
     private History history;
+    /** When the oldest tick that no step has taken arrived. */
+    private @Nullable Long tickArrivalNanos;
+
     private boolean stepRunning;
     private boolean progressSnapshotRequested;
 
@@ -153,6 +158,8 @@ public final class ShardApplier {
     private void runStep(List<Batch> batches, long endSeqNo, @Nullable Tick endTick) {
         stepRunning = true;
         dispatchedSeqNo = endSeqNo;
+        Long arrivalNanos = tickArrivalNanos;
+        tickArrivalNanos = null;
         if (endTick != null && tryReuseSnapshot(batches, endSeqNo, endTick)) {
             return;
         }
@@ -182,6 +189,10 @@ public final class ShardApplier {
                 snapshot -> {
                     finishStep(batches, endSeqNo, endTick);
                     publishSnapshot(endTick, progress, snapshot);
+                    if (arrivalNanos != null && progress == null) {
+                        long delayNanos = environment.nanoClock().getAsLong() - arrivalNanos;
+                        environment.metrics().tickDelay().record(delayNanos, TimeUnit.NANOSECONDS);
+                    }
                     runNextStep();
                 });
     }
@@ -238,6 +249,9 @@ public final class ShardApplier {
         @Override
         public void onBatch(Batch batch) {
             if (gap == null && scope.isOpen()) {
+                if (batch.tick() != null && tickArrivalNanos == null) {
+                    tickArrivalNanos = environment.nanoClock().getAsLong();
+                }
                 queue.addBatch(batch);
                 runNextStep();
             }

@@ -62,8 +62,11 @@ record ApplierFactory(
                 ? null
                 : new Backfill(
                         createBackfillEnvironment(), scope, shard, selectSource(progress), writer, progress, empty);
-        ShardApplier.Environment environment =
-                new ShardApplier.Environment(services.channel(), getExecutors().live(), services.metrics());
+        ShardApplier.Environment environment = new ShardApplier.Environment(
+                services.channel(),
+                getExecutors().live(),
+                services.metrics(),
+                services.context().loop()::getNanoTime);
         return new ShardApplier(
                 environment, scope, new ShardFilter(shard.indexId(), getRange()), writer, start, backfill, owner);
     }

@@ -22,6 +22,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -37,8 +38,10 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     /** The time for which a yielding task delays a thread that becomes runnable on its core. */
     private static final long QUANTUM_NANOS = 250_000;
 
-    /** A yielding task waits at most this many times as long as it runs, so its minimum share is an eighth. */
-    private static final int MAX_WAIT_RATIO = 7;
+    /** The minimum shares of the node's cores. The tasks of a class divide its share. */
+    private static final double MAINTENANCE_SHARE = 1.0 / 16;
+
+    private static final double BACKGROUND_SHARE = 1.0 / 8;
 
     /** A longer wait, such as a pause of the process, does not lengthen the next quantum further. */
     private static final long MAX_QUANTUM_NANOS = 20 * QUANTUM_NANOS;
@@ -62,6 +65,9 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
     private final IndexExecutors servingPools;
     private final IndexExecutors backgroundPools;
+    /** The steps of serving shards that are submitted and not finished. */
+    private final AtomicInteger pendingStepCount = new AtomicInteger();
+
     private volatile Set<ShardId> backgroundShards = Set.of();
 
     /** {@code spareCpuCount} is as {@link KernelStatistics#openSpareCpuCount}. */
@@ -159,11 +165,18 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     }
 
     private Executor createExecutor(Supplier<WorkClass> classifier, Executor servingPool, Executor backgroundPool) {
-        return action -> (classifier.get() == WorkClass.BACKGROUND ? backgroundPool : servingPool).execute(() -> {
-            try (RunningTask _ = startTask(classifier)) {
-                action.run();
-            }
-        });
+        return action -> {
+            WorkClass workClass = classifier.get();
+            int stepCount = workClass == WorkClass.APPLY ? 1 : 0;
+            pendingStepCount.addAndGet(stepCount);
+            (workClass == WorkClass.BACKGROUND ? backgroundPool : servingPool).execute(() -> {
+                try (RunningTask _ = startTask(classifier)) {
+                    action.run();
+                } finally {
+                    pendingStepCount.addAndGet(-stepCount);
+                }
+            });
+        };
     }
 
     private RunningTask startTask(Supplier<WorkClass> classifier) {
@@ -205,6 +218,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     }
 
     /** Confined to its thread, except for the volatile fields. */
+    @SuppressWarnings("ThreadPriorityCheck")
     private final class RunningTask implements AutoCloseable {
         private final Thread thread = Thread.currentThread();
         private final Supplier<WorkClass> classifier;
@@ -230,7 +244,10 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 LockSupport.parkNanos(MAX_QUANTUM_NANOS);
                 workClass = classifier.get();
             }
-            long quantumNanos = workClass.isYielding() ? awaitQuantum() : MAX_QUANTUM_NANOS;
+            if (workClass == WorkClass.SEARCH && pendingStepCount.get() > 0) {
+                Thread.yield();
+            }
+            long quantumNanos = workClass.isYielding() ? awaitQuantum() : QUANTUM_NANOS;
             quantumEndNanos = System.nanoTime() + quantumNanos;
         }
 
@@ -244,13 +261,12 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         /**
          * Sleeps if tasks of a higher priority need every core of this node, or if they and all other threads leave the
          * machine no spare CPU. Otherwise it yields to whatever the kernel has queued on this core. Returns the quantum
-         * that keeps the task at its minimum share, which falls once there are more yielding tasks than cores.
+         * that keeps the task's class at its minimum share.
          */
-        @SuppressWarnings("ThreadPriorityCheck")
         private long awaitQuantum() {
             int runnableCount = 0;
             int precedingCount = 0;
-            int yieldingCount = 0;
+            int sameClassCount = 0;
             boolean newer = true;
             for (RunningTask task : runningTasks) {
                 newer &= !task.equals(this);
@@ -258,19 +274,21 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
                 runnableCount += runnable ? 1 : 0;
                 int order = task.workClass.compareTo(workClass);
                 precedingCount += runnable && (order < 0 || (order == 0 && newer)) ? 1 : 0;
-                yieldingCount += task.workClass.isYielding() && (runnable || task.waiting) ? 1 : 0;
+                sameClassCount += order == 0 && (runnable || task.waiting) ? 1 : 0;
             }
-            long waitRatio = (long) MAX_WAIT_RATIO * Math.max(yieldingCount, coreCount) / coreCount;
+            double classCores = coreCount * (workClass == WorkClass.BACKGROUND ? BACKGROUND_SHARE : MAINTENANCE_SHARE);
+            double waitRatio = Math.max(1, sameClassCount / classCores - 1);
             long startNanos = System.nanoTime();
             int followingCount = runnableCount - precedingCount - 1;
             if (precedingCount >= coreCount || spareCpuCount.getAsInt() < -followingCount) {
                 waiting = true;
-                LockSupport.parkNanos(waitRatio * QUANTUM_NANOS);
+                LockSupport.parkNanos((long) (waitRatio * QUANTUM_NANOS));
                 waiting = false;
             } else {
                 Thread.yield();
             }
-            return Math.clamp((System.nanoTime() - startNanos) / waitRatio, QUANTUM_NANOS, MAX_QUANTUM_NANOS);
+            return Math.clamp(
+                    (long) ((double) (System.nanoTime() - startNanos) / waitRatio), QUANTUM_NANOS, MAX_QUANTUM_NANOS);
         }
 
         private void recordCpuTime() {

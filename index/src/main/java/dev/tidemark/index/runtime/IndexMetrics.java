@@ -12,6 +12,7 @@ public record IndexMetrics(
         Counter backfilledDocuments,
         Counter copiedBytes,
         Timer refreshDuration,
+        Timer tickDelay,
         Timer commitDuration) {
     public static IndexMetrics registerMeters(MeterRegistry registry) {
         return new IndexMetrics(
@@ -22,6 +23,9 @@ public record IndexMetrics(
                 registry.counter("tidemark.index.copied.bytes"),
                 Timer.builder("tidemark.index.refresh")
                         .publishPercentiles(0.5, 0.99)
+                        .register(registry),
+                Timer.builder("tidemark.index.tick.delay")
+                        .publishPercentiles(0.5, 0.95, 0.99)
                         .register(registry),
                 registry.timer("tidemark.index.commit"));
     }

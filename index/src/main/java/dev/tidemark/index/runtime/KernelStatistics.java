@@ -17,13 +17,17 @@ public final class KernelStatistics {
 
     /**
      * Returns a supplier of the machine's CPUs, less its runnable threads of all processes and less the CPUs that stay
-     * idle. It is negative on a saturated machine, and unlimited without {@code /proc}.
+     * idle. It is negative on a saturated machine. It is unlimited without {@code /proc}, and if this process has only
+     * some of the CPUs, because the threads may be on the others.
      */
     public static IntSupplier openSpareCpuCount() {
         try {
             int cpuCount = (int) Files.readAllLines(Path.of("/proc/stat")).stream()
                     .filter(line -> line.matches("cpu\\d.*"))
                     .count();
+            if (cpuCount != Runtime.getRuntime().availableProcessors()) {
+                return () -> Integer.MAX_VALUE;
+            }
             RandomAccessFile file = new RandomAccessFile("/proc/loadavg", "r");
             return () -> cpuCount - cpuCount / CPUS_PER_IDLE_CPU - readRunnableThreadCount(file);
         } catch (IOException _) {

@@ -221,7 +221,7 @@ public final class ReadQueue {
             delayTimer.record(loop.getNanoTime() - task.submittedNanos, TimeUnit.NANOSECONDS);
             task.executeRead();
             completeTasks(recordExecution(task));
-            // A search never yields. The call records its CPU time.
+
             CpuScheduler.yieldCpu();
         }
     }
