@@ -118,6 +118,10 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         }
     }
 
+    public boolean isBackground(ShardId shard) {
+        return backgroundShards.contains(shard);
+    }
+
     public ReadQueue getReadQueue() {
         return readQueue;
     }
@@ -161,7 +165,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     }
 
     private WorkClass classifyWork(ShardId shard, WorkClass servingClass) {
-        return backgroundShards.contains(shard) ? WorkClass.BACKGROUND : servingClass;
+        return isBackground(shard) ? WorkClass.BACKGROUND : servingClass;
     }
 
     private Executor createExecutor(Supplier<WorkClass> classifier, Executor servingPool, Executor backgroundPool) {
