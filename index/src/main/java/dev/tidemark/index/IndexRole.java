@@ -23,12 +23,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import org.apache.lucene.index.LeafReader;
 
 /** The index role of a node: its replicas on Lucene, and the searches on them. */
 public final class IndexRole implements ShardViews, AutoCloseable {
@@ -85,7 +83,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                         }));
         verifyService = new ReplicaVerifyService(context, replicas, diskExecutor);
         searchService = ShardSearchService.start(context, this, scheduler.getReadQueue());
-        storage.setSegmentWarmer(this::warmSegments);
+        storage.setSegmentWarmer(searchService::warmSegments);
         diskExecutor.execute(() -> {
             try {
                 WarmUp.warmUpNode(directory.resolve("warm-up"), searchService);
@@ -139,18 +137,6 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
         scheduler.close();
-    }
-
-    /**
-     * A call of the search service has a time limit. Background work may wait for most of that time, and its generation
-     * would then be cold at the cutover, so it gets the limit for each segment.
-     */
-    private void warmSegments(ShardId shard, List<LeafReader> segments) {
-        if (scheduler.isBackground(shard)) {
-            segments.forEach(segment -> searchService.warmSegments(shard, List.of(segment)));
-        } else {
-            searchService.warmSegments(shard, segments);
-        }
     }
 
     /** Creates the scheduler of a node's settings and cores. */

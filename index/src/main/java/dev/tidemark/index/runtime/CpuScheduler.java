@@ -118,10 +118,6 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         }
     }
 
-    public boolean isBackground(ShardId shard) {
-        return backgroundShards.contains(shard);
-    }
-
     public ReadQueue getReadQueue() {
         return readQueue;
     }
@@ -165,7 +161,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     }
 
     private WorkClass classifyWork(ShardId shard, WorkClass servingClass) {
-        return isBackground(shard) ? WorkClass.BACKGROUND : servingClass;
+        return backgroundShards.contains(shard) ? WorkClass.BACKGROUND : servingClass;
     }
 
     private Executor createExecutor(Supplier<WorkClass> classifier, Executor servingPool, Executor backgroundPool) {

@@ -3,6 +3,8 @@ package dev.tidemark.index.search.cache;
 import dev.tidemark.index.runtime.CpuScheduler;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,7 +35,7 @@ public final class SegmentCache {
 
     private static final long IDLE_NANOS = Duration.ofMinutes(1).toNanos();
 
-    /** {@link #warmSegments} starts no build after this time, so it delays a cutover or a merge only that long. */
+    /** {@link #warmSegments} starts no build after this CPU time. The time for which its thread yields does not count. */
     private static final long MAX_WARMING_NANOS = Duration.ofSeconds(10).toNanos();
 
     private record FieldKey(long indexId, String fieldName, CopyKind kind) {}
@@ -70,6 +72,8 @@ public final class SegmentCache {
      */
     public void warmSegments(long indexId, List<LeafReader> readers) throws IOException {
         long startNanos = nanoClock.getAsLong();
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long endCpuNanos = threads.getCurrentThreadCpuTime() + MAX_WARMING_NANOS;
         List<FieldKey> fields = usages.entrySet().stream()
                 .filter(usage ->
                         usage.getKey().indexId() == indexId && usage.getValue().isFrequent(startNanos))
@@ -82,7 +86,7 @@ public final class SegmentCache {
             for (FieldKey field : fields) {
                 if (entries != null
                         && field.kind().canCopyField(reader, field.fieldName())
-                        && nanoClock.getAsLong() - startNanos < MAX_WARMING_NANOS) {
+                        && threads.getCurrentThreadCpuTime() < endCpuNanos) {
                     entries.warmField(reader, field);
                 }
             }
