@@ -19,6 +19,11 @@ public final class AggregationFile {
             terms_include 'a':{'terms':{'field':'brand','include':'brand-1.*'}}
             range 'a':{$RANGE}
             histogram 'a':{'histogram':{'field':'price','interval':5000}}
+            date_histogram 'a':{'date_histogram':{'field':'created','calendar_interval':'month'}}
+            date_histogram_zone 'a':{'date_histogram':{'field':'created','calendar_interval':'week','time_zone':'Europe/Berlin'}}
+            cardinality 'a':{'cardinality':{'field':'brand'}}
+            cardinality_wide 'a':{'cardinality':{'field':'seller'}}
+            value_count 'a':{'value_count':{'field':'price'}}
             stats 'a':{'stats':{'field':'price'}}
             max 'a':{'max':{'field':'price'}}
             filter 'a':{'filter':{'term':{'condition':'new'}},'aggs':{'b':{'terms':{'field':'brand'}}}}

@@ -52,6 +52,7 @@ public record HeapBudget(long heapBytes, double scale) {
         RAFT_INDEX(Role.LOG, 10, Integer.MAX_VALUE),
         REPLAY_CACHE(Role.RELAY, 32, 128),
         TERM_KEYS(Role.INDEX, 64, Integer.MAX_VALUE),
+        TERM_HASHES(Role.INDEX, 32, 2048),
         TERM_NUMBERINGS(Role.INDEX, 16, 2048);
 
         private final Role role;

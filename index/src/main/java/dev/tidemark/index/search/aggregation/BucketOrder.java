@@ -48,6 +48,7 @@ record BucketOrder(List<String> criteria, List<Function<MergedBuckets, IntBinary
 
     /** Returns the first {@code maxCount} of {@code ordinals}, in order. */
     int[] selectFirst(MergedBuckets merged, int[] ordinals, int maxCount) {
+        merged.reserveSortValues(comparatorFactories.size());
         IntBinaryOperator[] comparators = new IntBinaryOperator[comparatorFactories.size()];
         Arrays.setAll(comparators, i -> comparatorFactories.get(i).apply(merged));
         return Buckets.selectFirst(ordinals, maxCount, (left, right) -> {
@@ -72,10 +73,13 @@ record BucketOrder(List<String> criteria, List<Function<MergedBuckets, IntBinary
             int childIndex = i;
             ToDoubleFunction<PartialRows> value = children.get(i).resolveOrderPath(path);
             if (value != null) {
-                // NaN, the average of no values, is last in both directions.
-                return merged -> (left, right) -> Double.compare(
-                        sign * value.applyAsDouble(merged.selectChild(left, childIndex)),
-                        sign * value.applyAsDouble(merged.selectChild(right, childIndex)));
+                return merged -> {
+                    double[] values = new double[merged.getBucketCount()];
+                    Arrays.setAll(
+                            values, ordinal -> sign * value.applyAsDouble(merged.selectChild(ordinal, childIndex)));
+                    // NaN, the average of no values, is last in both directions.
+                    return (left, right) -> Double.compare(values[left], values[right]);
+                };
             }
         }
         throw new ApiException(

@@ -4,12 +4,9 @@ import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.internal.hppc.LongArrayList;
-import org.apache.lucene.internal.hppc.LongObjectHashMap;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class CountAggregator implements Aggregator {
     /** This many hashes take about the memory of a bucket. */
     private static final int HASHES_PER_BUCKET = 8;
-
-    /** Lucene compresses this many terms together, so they are hashed together. */
-    private static final int TERMS_PER_BLOCK = 64;
-
-    /** Cached blocks of hashes take up to 2 MiB, and count against the limit on buckets. */
-    private static final int MAX_CACHED_BLOCK_COUNT = 4096;
 
     private static final Long MISSING_ORDINAL = -1L;
 
@@ -36,9 +27,7 @@ final class CountAggregator implements Aggregator {
 
     // The state of the current segment.
     private @Nullable ValueReader reader;
-    private SortedSetDocValues terms = DocValues.emptySortedSet();
-    private final LongObjectHashMap<long[]> hashesByBlock = new LongObjectHashMap<>();
-    private int countedBlockCount;
+    private @Nullable TermHashes termHashes;
 
     CountAggregator(CountAggregation aggregation, AggregatorTree tree) {
         this.aggregation = aggregation;
@@ -58,8 +47,10 @@ final class CountAggregator implements Aggregator {
 
     private ValueReader openSegment(CachedSegment segment) throws IOException {
         if (aggregation.keyword && aggregation.sampleSize > 0) {
-            terms = DocValues.getSortedSet(segment.getReader(), aggregation.fieldName);
-            hashesByBlock.clear();
+            termHashes = new TermHashes(
+                    segment.getReader(),
+                    aggregation.fieldName,
+                    Objects.requireNonNullElse(aggregation.missingValue, 0L));
         }
         return new ValueReader(
                 segment,
@@ -69,14 +60,20 @@ final class CountAggregator implements Aggregator {
     }
 
     private void addValues() throws IOException {
+        if (aggregation.sampleSize == 0 && blockParents == null) {
+            counts = ArrayUtil.grow(counts, 1);
+            counts[0] += values.count;
+            return;
+        }
+        if (termHashes != null) {
+            termHashes.convertOrdinals(values.values, values.count);
+        }
         for (int i = 0; i < values.count; i++) {
             int parent = blockParents == null ? 0 : blockParents[values.rows[i]];
             if (aggregation.sampleSize == 0) {
                 counts = ArrayUtil.grow(counts, parent + 1);
                 counts[parent]++;
-            } else if (getSample(parent)
-                            .addHash(BitMixer.mix64(
-                                    aggregation.keyword ? hashOrdinal(values.values[i]) : values.values[i]))
+            } else if (getSample(parent).addHash(BitMixer.mix64(values.values[i]))
                     && ++hashCount % HASHES_PER_BUCKET == 0) {
                 tree.addBuckets(1);
             }
@@ -90,30 +87,6 @@ final class CountAggregator implements Aggregator {
             samples.put(parent, sample);
         }
         return sample;
-    }
-
-    private long hashOrdinal(long ordinal) throws IOException {
-        if (ordinal < 0) {
-            return Objects.requireNonNull(aggregation.missingValue);
-        }
-        long block = ordinal / TERMS_PER_BLOCK;
-        long[] hashes = hashesByBlock.get(block);
-        if (hashes == null) {
-            if (hashesByBlock.size() == MAX_CACHED_BLOCK_COUNT) {
-                return CountAggregation.hashTerm(terms.lookupOrd(ordinal));
-            }
-            long firstOrdinal = block * TERMS_PER_BLOCK;
-            hashes = new long[(int) Math.min(TERMS_PER_BLOCK, terms.getValueCount() - firstOrdinal)];
-            for (int i = 0; i < hashes.length; i++) {
-                hashes[i] = CountAggregation.hashTerm(terms.lookupOrd(firstOrdinal + i));
-            }
-            hashesByBlock.put(block, hashes);
-            if (hashesByBlock.size() > countedBlockCount) {
-                countedBlockCount++;
-                tree.addBuckets(TERMS_PER_BLOCK / HASHES_PER_BUCKET);
-            }
-        }
-        return hashes[(int) (ordinal % TERMS_PER_BLOCK)];
     }
 
     @Override

@@ -68,17 +68,26 @@ final class DateHistogramAggregation extends BucketAggregation {
 
     @Override
     KeySource createKeySource(KeySources sources) {
-        return this::openSegment;
+        RoundingCache cache = new RoundingCache(rounding);
+        return segment -> openSegment(segment, cache);
     }
 
-    private KeyReader openSegment(CachedSegment segment) throws IOException {
+    private KeyReader openSegment(CachedSegment segment, RoundingCache cache) throws IOException {
         ValueReader reader = input.openReader(segment);
+        if (reader.isSingleValued() && hardBounds.min() == Long.MIN_VALUE && hardBounds.max() == Long.MAX_VALUE) {
+            return (docIds, count, keys) -> {
+                reader.readBlock(docIds, count, keys);
+                for (int i = 0; i < keys.count; i++) {
+                    keys.values[i] = cache.roundDown(keys.values[i]);
+                }
+            };
+        }
         return (docIds, count, keys) -> {
             for (int row = 0; row < count; row++) {
                 int valueCount = reader.readDocument(docIds[row]);
                 long previousKey = Long.MIN_VALUE;
                 for (int i = 0; i < valueCount; i++) {
-                    long key = rounding.roundDown(reader.values[i]);
+                    long key = cache.roundDown(reader.values[i]);
                     if (key != previousKey && key >= hardBounds.min() && key < hardBounds.max()) {
                         keys.addValue(row, key);
                     }

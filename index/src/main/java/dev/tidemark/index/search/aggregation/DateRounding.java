@@ -82,6 +82,15 @@ record DateRounding(int monthCount, long intervalMillis, long originMillis, long
         return roundInZone(millis - offsetMillis) + offsetMillis;
     }
 
+    /** Returns true only if all times from {@code firstMillis} to {@code lastMillis} have the same bucket. */
+    boolean isWithinOneBucket(long firstMillis, long lastMillis) {
+        long first = firstMillis - offsetMillis;
+        long last = lastMillis - offsetMillis;
+        ZoneOffsetTransition transition = rules.nextTransition(Instant.ofEpochMilli(first));
+        return (transition == null || transition.getInstant().toEpochMilli() > last)
+                && roundInZone(first) == roundInZone(last);
+    }
+
     DateRounding removeOffset() {
         return new DateRounding(monthCount, intervalMillis, originMillis, 0, rules);
     }

@@ -80,6 +80,16 @@ final class FiltersAggregation extends BucketAggregation {
                 context.checkDeadline();
                 rowFilters.add(new RowFilter(context.openFilter(query, segment), buffer));
             }
+            if (children.isEmpty() && !hasOtherBucket) {
+                return (docIds, count, keys) -> {
+                    for (int key = 0; key < rowFilters.size(); key++) {
+                        context.checkDeadline();
+                        keys.count = rowFilters.get(key).selectRows(docIds, count, keys.rows);
+                        Arrays.fill(keys.values, 0, keys.count, key);
+                        keys.flushValues();
+                    }
+                };
+            }
             return (docIds, count, keys) -> {
                 Arrays.fill(matchBits, 0, count * wordsPerRow, 0);
                 for (int key = 0; key < rowFilters.size(); key++) {

@@ -72,10 +72,13 @@ final class HistogramAggregation extends BucketAggregation {
 
     private KeyReader openSegment(CachedSegment segment) throws IOException {
         ValueReader reader = input.openReader(segment);
-        if (reader.isSingleValued()) {
+        if (reader.isSingleValued() && Double.isInfinite(hardBounds.min()) && Double.isInfinite(hardBounds.max())) {
             return (docIds, count, keys) -> {
                 reader.readBlock(docIds, count, keys);
-                convertValues(keys);
+                NumericType type = input.type();
+                for (int i = 0; i < keys.count; i++) {
+                    keys.values[i] = computeKey(type.decodeDouble(keys.values[i]));
+                }
             };
         }
         return (docIds, count, keys) -> {
@@ -91,19 +94,6 @@ final class HistogramAggregation extends BucketAggregation {
                 }
             }
         };
-    }
-
-    /** Replaces the values of {@code block} with their keys. */
-    private void convertValues(RowBlock block) {
-        NumericType type = input.type();
-        int keyCount = 0;
-        for (int i = 0; i < block.count; i++) {
-            long key = computeKey(type.decodeDouble(block.values[i]));
-            block.rows[keyCount] = block.rows[i];
-            block.values[keyCount] = key;
-            keyCount += isWithinHardBounds(key) ? 1 : 0;
-        }
-        block.count = keyCount;
     }
 
     private boolean isWithinHardBounds(long key) {

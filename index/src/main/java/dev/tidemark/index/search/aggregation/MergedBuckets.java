@@ -27,6 +27,8 @@ final class MergedBuckets {
     private int[] rows = new int[0];
 
     private final LongIntHashMap ordinalsByKey = new LongIntHashMap(0);
+    private final AggregationReducer reducer;
+    private final long heapBytes;
     private int bucketCount;
 
     /** Up to {@code extraCount} empty buckets can be added. */
@@ -41,8 +43,10 @@ final class MergedBuckets {
             capacity = Math.addExact(capacity, end - start);
             termByteCount += terms == null ? 0 : terms.offsets()[end] - terms.offsets()[start];
         }
-        reducer.reserveWorkingMemory(
-                (long) capacity * (HEAP_BYTES_PER_BUCKET + (long) partials.size() * Integer.BYTES) + 2 * termByteCount);
+        this.reducer = reducer;
+        heapBytes =
+                (long) capacity * (HEAP_BYTES_PER_BUCKET + (long) partials.size() * Integer.BYTES) + 2 * termByteCount;
+        reducer.reserveWorkingMemory(heapBytes);
         TermPool pool = partials.getFirst().terms() == null ? null : new TermPool();
         buckets = new Buckets(
                 new long[capacity],
@@ -87,6 +91,15 @@ final class MergedBuckets {
             buckets.keys()[bucketCount++] = key;
             rows = ArrayUtil.grow(rows, Math.multiplyExact(bucketCount, partials.size()));
         }
+    }
+
+    int getBucketCount() {
+        return bucketCount;
+    }
+
+    /** Reserves the memory for {@code valueCount} doubles per bucket. */
+    void reserveSortValues(int valueCount) {
+        reducer.reserveWorkingMemory(heapBytes + (long) bucketCount * valueCount * Double.BYTES);
     }
 
     int[] listOrdinals() {

@@ -46,6 +46,12 @@ final class MetricAggregator implements Aggregator {
     private void addValues() {
         NumericType type = input.type();
         int[] parents = blockParents;
+        if (parents == null
+                && !type.isFloatingPoint()
+                && Statistics.tryAddIntegers(statistics, values.values, values.count)) {
+            counts[0] += values.count;
+            return;
+        }
         for (int i = 0; i < values.count; i++) {
             int parent = parents == null ? 0 : parents[values.rows[i]];
             counts[parent]++;

@@ -2,11 +2,15 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Finds the ranges that contain a document's values, by comparing encoded values. Immutable. */
+/** Finds the ranges that contain a document's values, by comparing encoded values. Not thread-safe. */
 final class RangeKeys implements BucketAggregation.KeySource {
+    /** Up to this many ranges, a vectorized pass for each is cheaper than a binary search for each value. */
+    private static final int MAX_SCANNED_RANGE_COUNT = 16;
+
     private final NumericValues input;
 
     // For each range that can contain a value, in the order of the starts: its key, and its inclusive bounds.
@@ -18,6 +22,11 @@ final class RangeKeys implements BucketAggregation.KeySource {
     private final long[] cumulativeMaxima;
 
     private final boolean disjoint;
+
+    /** Whether every value is in exactly one range, whose key is its index. */
+    private final boolean partition;
+
+    private final long[] indexes = new long[RowBlock.CAPACITY];
 
     /** {@code ranges} are sorted by their starts. */
     RangeKeys(NumericValues input, List<RangeAggregation.Range> ranges) {
@@ -38,6 +47,11 @@ final class RangeKeys implements BucketAggregation.KeySource {
             overlaps |= i > 0 && minima[i] <= cumulativeMaxima[i - 1];
         }
         disjoint = !overlaps;
+        partition = rangeKeys.length == ranges.size()
+                && Double.isInfinite(ranges.getFirst().from())
+                && Double.isInfinite(ranges.getLast().to())
+                && disjoint
+                && IntStream.range(1, minima.length).allMatch(i -> minima[i] == maxima[i - 1] + 1);
     }
 
     private static boolean canContainValue(NumericValues input, RangeAggregation.Range range) {
@@ -67,15 +81,38 @@ final class RangeKeys implements BucketAggregation.KeySource {
 
     /** Replaces the values of {@code block} with the keys of their disjoint ranges, without a branch on a value. */
     private void convertValues(RowBlock block) {
+        findCandidates(block.values, block.count);
+        if (partition) {
+            System.arraycopy(indexes, 0, block.values, 0, block.count);
+            return;
+        }
         int keyCount = 0;
         for (int i = 0; i < block.count; i++) {
             long value = block.values[i];
-            int index = findFirstCandidate(value);
+            int index = (int) indexes[i];
             block.rows[keyCount] = block.rows[i];
             block.values[keyCount] = rangeKeys[index];
-            keyCount += 1 - (computeLessThanBit(value, minima[index]) | computeLessThanBit(maxima[index], value));
+            keyCount += 1 - (int) (computeLessThanBit(value, minima[index]) | computeLessThanBit(maxima[index], value));
         }
         block.count = keyCount;
+    }
+
+    /** Writes the result of {@link #findFirstCandidate} for the first {@code count} {@code values} to {@link #indexes}. */
+    private void findCandidates(long[] values, int count) {
+        if (maxima.length > MAX_SCANNED_RANGE_COUNT) {
+            for (int i = 0; i < count; i++) {
+                indexes[i] = findFirstCandidate(values[i]);
+            }
+            return;
+        }
+        long[] results = indexes;
+        Arrays.fill(results, 0, count, 0);
+        for (int range = 0; range < maxima.length - 1; range++) {
+            long maximum = maxima[range];
+            for (int i = 0; i < count; i++) {
+                results[i] += computeLessThanBit(maximum, values[i]);
+            }
+        }
     }
 
     /** Values and range starts both ascend, so one pass finds the lowest value at or above each start. */
@@ -96,14 +133,14 @@ final class RangeKeys implements BucketAggregation.KeySource {
         int index = 0;
         for (int length = cumulativeMaxima.length; length > 1; length -= length >>> 1) {
             int half = length >>> 1;
-            index += half & -computeLessThanBit(cumulativeMaxima[index + half - 1], value);
+            index += half & -(int) computeLessThanBit(cumulativeMaxima[index + half - 1], value);
         }
         return index;
     }
 
     /** Returns 1 if {@code left < right}, else 0: the sign of their difference, corrected for overflow. */
-    private static int computeLessThanBit(long left, long right) {
+    private static long computeLessThanBit(long left, long right) {
         long difference = left - right;
-        return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >>> 63);
+        return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
     }
 }

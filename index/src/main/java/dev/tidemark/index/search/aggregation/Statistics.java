@@ -13,6 +13,8 @@ final class Statistics {
     private static final int MIN = 2;
     private static final int MAX = 3;
 
+    private static final long MAX_EXACT_INTEGER = (1L << 53) / RowBlock.CAPACITY;
+
     private Statistics() {}
 
     /** Returns a copy of {@code statistics} that is extended with empty sets to {@code setCount} sets. */
@@ -32,6 +34,26 @@ final class Statistics {
             statistics[offset + MIN] = Math.min(statistics[offset + MIN], value);
             statistics[offset + MAX] = Math.max(statistics[offset + MAX], value);
         }
+    }
+
+    /**
+     * Adds the first {@code count} {@code values} of a block to the first set, in a loop that the compiler vectorizes.
+     * Returns false instead if their sum might not be exact as a double.
+     */
+    static boolean tryAddIntegers(double[] statistics, long[] values, int count) {
+        long sum = 0;
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+        for (int i = 0; i < count; i++) {
+            sum += values[i];
+            min = Math.min(min, values[i]);
+            max = Math.max(max, values[i]);
+        }
+        if (min < -MAX_EXACT_INTEGER || max > MAX_EXACT_INTEGER) {
+            return false;
+        }
+        addSet(statistics, 0, new double[] {(double) sum, 0, (double) min, (double) max}, 0);
+        return true;
     }
 
     static void addSet(double[] statistics, int index, double[] source, int sourceIndex) {
