@@ -15,7 +15,6 @@ times, and consecutive pages go to different replicas.
 | Route a query's pages to one replica | A merge or a failover between two pages still changes the scores. |
 | Subtract a document's terms when it is deleted | Needs its source analyzed again, which would about double the analysis per write. Not built. |
 | Average length from the norms | Norms round lengths above 40 down, so scores would differ from OpenSearch's even without deletions. |
-| Store each length in a doc value | Segments of the released version lack it, so the next option would be needed as well. |
 | **Count at search time** | Chosen. |
 
 BM25 reads three numbers.
@@ -24,9 +23,13 @@ BM25 reads three numbers.
   terms are counted once per tick.
 - **The field's document count and total length** are Lucene's sums less the deleted documents' lengths. A segment keeps
   the totals of the last tick that was searched, and corrects them for the bits that differ.
-- **The lengths** come from the norms if those add up to Lucene's total, which proves each exact; that covers titles.
-  Otherwise one pass over the field's postings counts them. It runs on the flush or merge thread for fields that searches
-  use often. After a restart the first searches share it, in steps, so that a timeout neither waits for it nor discards it.
+- **The lengths** are counted while a flush or a merge writes the postings, and stored in one more file of the segment,
+  at about one byte per document and text field. A node counts them from the postings when it opens a segment of the
+  released version, and a search does so only for a field with few postings.
+
+**A wrong guess.** At first there was no file: the first search that scored a field counted its lengths, estimated at 2 s
+per shard. On twelve index nodes with 20 million listings under load, the first searches of descriptions got no answer for
+25 s, while most cores idled behind the one thread that counted.
 
 A phrase with synonyms adds the weight of every synonym that exists in the shard. A synonym that only deleted documents
 have must add nothing, and Lucene accepts no frequency of 0, so the similarity drops a placeholder.

@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.index.search.cache.FieldLengthFile;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.codecs.FieldsConsumer;
@@ -15,7 +16,7 @@ import org.apache.lucene.index.SegmentWriteState;
 
 /**
  * Lucene's default codec, with a cheaper merge of the postings of sorted segments. It writes the same bytes under the
- * same names, so reading needs only Lucene. See journal/write-cost.md.
+ * same names, so reading needs only Lucene, and adds a {@link FieldLengthFile}. See journal/write-cost.md.
  */
 final class MergeCodec extends Lucene104Codec {
     /** A merge takes 5 bytes of heap per document. A larger one is left to Lucene, which takes about 1. */
@@ -25,7 +26,7 @@ final class MergeCodec extends Lucene104Codec {
     private static final PostingsFormat MERGING_FORMAT = new PostingsFormat(DEFAULT_FORMAT.getName()) {
         @Override
         public FieldsConsumer fieldsConsumer(SegmentWriteState state) throws IOException {
-            return new MergingConsumer(DEFAULT_FORMAT.fieldsConsumer(state));
+            return new MergingConsumer(DEFAULT_FORMAT.fieldsConsumer(state), state);
         }
 
         @Override
@@ -41,21 +42,28 @@ final class MergeCodec extends Lucene104Codec {
 
     private static final class MergingConsumer extends FieldsConsumer {
         private final FieldsConsumer delegate;
+        private final SegmentWriteState writeState;
 
-        MergingConsumer(FieldsConsumer delegate) {
+        MergingConsumer(FieldsConsumer delegate, SegmentWriteState writeState) {
+            this.writeState = writeState;
             this.delegate = delegate;
         }
 
         @Override
         public void write(Fields fields, NormsProducer norms) throws IOException {
-            delegate.write(fields, norms);
+            try (FieldLengthFile file = FieldLengthFile.createFile(writeState)) {
+                LengthCountingFields countingFields = new LengthCountingFields(fields, writeState, file);
+                delegate.write(countingFields, norms);
+                countingFields.finishField();
+                file.finishFile();
+            }
         }
 
         @Override
         public void merge(MergeState state, NormsProducer norms) throws IOException {
             long inputDocCount = Arrays.stream(state.maxDocs).asLongStream().sum();
             if (inputDocCount > MAX_MERGED_DOC_COUNT) {
-                delegate.merge(state, norms);
+                super.merge(state, norms);
                 return;
             }
             for (FieldsProducer input : state.fieldsProducers) {
@@ -66,8 +74,7 @@ final class MergeCodec extends Lucene104Codec {
             int docCount = state.segmentInfo.maxDoc();
             // A single input without deletions, such as that of a flush, keeps its doc ids.
             boolean unchanged = state.maxDocs.length == 1 && inputDocCount == docCount;
-            delegate.write(
-                    unchanged ? state.fieldsProducers[0] : new MergedFields(state), new HeapNorms(norms, docCount));
+            write(unchanged ? state.fieldsProducers[0] : new MergedFields(state), new HeapNorms(norms, docCount));
         }
 
         @Override

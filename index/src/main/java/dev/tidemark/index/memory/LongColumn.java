@@ -11,10 +11,8 @@ final class LongColumn {
 
     private long[] values = new long[0];
 
-    /** The lowest and the highest of each complete block of {@link MemoryReader#BLOCK_SIZE} values. */
-    private long[] blockMinima = new long[0];
-
-    private long[] blockMaxima = new long[0];
+    private long minimum = Long.MAX_VALUE;
+    private long maximum = Long.MIN_VALUE;
     private int endDocId;
     private int docCount;
 
@@ -34,26 +32,12 @@ final class LongColumn {
         values = allocator.ensureLength(values, valueCount + 1);
         values[valueCount] = value;
         starts[endDocId] = valueCount + 1;
-        if ((valueCount + 1) % MemoryReader.BLOCK_SIZE == 0) {
-            summarizeBlock(valueCount / MemoryReader.BLOCK_SIZE);
-        }
-    }
-
-    private void summarizeBlock(int block) {
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
-        for (int index = block * MemoryReader.BLOCK_SIZE; index < (block + 1) * MemoryReader.BLOCK_SIZE; index++) {
-            minimum = Math.min(minimum, values[index]);
-            maximum = Math.max(maximum, values[index]);
-        }
-        blockMinima = allocator.ensureLength(blockMinima, block + 1);
-        blockMaxima = allocator.ensureLength(blockMaxima, block + 1);
-        blockMinima[block] = minimum;
-        blockMaxima[block] = maximum;
+        minimum = Math.min(minimum, value);
+        maximum = Math.max(maximum, value);
     }
 
     View createView() {
-        return new View(starts, values, blockMinima, blockMaxima, endDocId, docCount);
+        return new View(starts, values, minimum, maximum, endDocId, docCount);
     }
 
     /**
@@ -62,15 +46,9 @@ final class LongColumn {
      * @param docCount the documents that have a value
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record View(int[] starts, long[] values, long[] blockMinima, long[] blockMaxima, int endDocId, int docCount) {
+    record View(int[] starts, long[] values, long minimum, long maximum, int endDocId, int docCount) {
         int getValueCount() {
             return starts[endDocId];
-        }
-
-        /** Returns nothing unless the index of each value is its doc id. */
-        long[] listBlockExtremes(boolean maxima) {
-            boolean dense = getValueCount() == docCount && docCount == endDocId;
-            return Arrays.copyOf(maxima ? blockMaxima : blockMinima, dense ? docCount / MemoryReader.BLOCK_SIZE : 0);
         }
 
         /** Returns a copy with the doc ids of {@code order}, because a flush reads each column several times. */
@@ -91,7 +69,7 @@ final class LongColumn {
                 newStarts[docId + 1] = valueCount;
                 newDocCount += valueCount > newStarts[docId] ? 1 : 0;
             }
-            return new View(newStarts, newValues, new long[0], new long[0], order.getDocCount(), newDocCount);
+            return new View(newStarts, newValues, minimum, maximum, order.getDocCount(), newDocCount);
         }
 
         int getStartIndex(int docId) {

@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The documents of a {@link MemorySegment} at one moment, without deletions. Thread-safe. */
 public final class MemoryReader extends LeafReader {
-    public static final int BLOCK_SIZE = 64;
-
     private final Map<String, MemoryField.View> fields;
     private final DocumentOrder order;
     private final FieldInfos fieldInfos;
@@ -60,13 +58,21 @@ public final class MemoryReader extends LeafReader {
         return SlowCodecReaderWrapper.wrap(new MemoryReader(sortedFields, sortedOrder));
     }
 
-    /**
-     * Returns the highest or lowest value of a numeric field in the first few, or all, blocks of {@link #BLOCK_SIZE}
-     * documents.
-     */
-    public long[] listBlockExtremes(String name, boolean maxima) {
-        MemoryField.View field = fields.get(name);
-        return field == null || order.isSorted() ? new long[0] : field.values().listBlockExtremes(maxima);
+    /** The values of a numeric field by doc id, and their extremes. The array must not be modified. */
+    public record DenseValues(long[] values, long minimum, long maximum) {}
+
+    /** Returns null unless every document has exactly one number in the field {@code name}. */
+    public @Nullable DenseValues findDenseValues(String name) {
+        MemoryField.View field = findField(name, DocValuesType.SORTED_NUMERIC);
+        field = field == null ? findField(name, DocValuesType.NUMERIC) : field;
+        return field == null
+                        || field.values().docCount() != maxDoc()
+                        || field.values().getValueCount() != maxDoc()
+                ? null
+                : new DenseValues(
+                        field.values().values(),
+                        field.values().minimum(),
+                        field.values().maximum());
     }
 
     /** Returns, by doc id, what a document adds to the {@link Terms#getSumTotalTermFreq} of field {@code name}. */

@@ -123,8 +123,9 @@ final class HitSearch {
             return aggregations != null || (!counted && !hits.isCountComplete());
         }
 
-        private void searchRange(int start, int end) throws IOException {
+        private void searchRange(int start, int rangeEnd) throws IOException {
             HitSelector.SegmentSelector candidates = selector.openSegment(segment, segmentIndex);
+            int end = needsEveryMatch() ? rangeEnd : Math.min(rangeEnd, candidates.findCompetitiveEnd());
             int[] docIds = workspace.ints.acquireElement();
             scorer = null;
             int batchSize =
@@ -139,6 +140,7 @@ final class HitSearch {
                 if (matcher == null
                         || (version != openedVersion
                                 && (readCost >= nextOpeningCost || openedVersion < 0)
+                                && !candidates.isBestFirst()
                                 && matcher.getCost() > MIN_COST_FOR_PRUNING)) {
                     matcher = openMatcher(new DocRange(segment, from, end), candidates);
                     openedVersion = version;
@@ -163,7 +165,10 @@ final class HitSearch {
                 throws IOException {
             Matcher matcher = plan.openMatcher(
                     range, range.end() - range.start(), needsEveryMatch() ? 0 : candidates.getMinScore());
-            if (matcher == null || needsEveryMatch() || matcher.getCost() <= MIN_COST_FOR_PRUNING) {
+            if (matcher == null
+                    || needsEveryMatch()
+                    || candidates.isBestFirst()
+                    || matcher.getCost() <= MIN_COST_FOR_PRUNING) {
                 return matcher;
             }
             Query filter = selector.findCompetitiveFilter();

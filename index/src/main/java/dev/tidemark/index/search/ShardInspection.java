@@ -5,6 +5,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.ShardView;
+import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.query.QueryParser;
 import dev.tidemark.index.search.query.TermSuggester;
 import java.io.IOException;
@@ -25,7 +26,7 @@ final class ShardInspection {
     static ShardInspectRequest.Result inspectShards(
             ShardInspectRequest request,
             List<ShardView> views,
-            Function<ShardView, IndexSearcher> searchers,
+            Function<ShardView, LiveSearcher> searchers,
             SearchLimits limits,
             SearchDeadline deadline,
             FetchBudget budget) {
@@ -36,7 +37,7 @@ final class ShardInspection {
         try (JsonGenerator generator = Json.MAPPER.createGenerator(output).writeStartArray()) {
             for (ShardView view : views) {
                 ShardReadException.readShard(view.getShard(), () -> {
-                    IndexSearcher searcher = searchers.apply(view);
+                    LiveSearcher searcher = searchers.apply(view);
                     if (id == null) {
                         writeCandidates(TermSuggester.parseSuggesters(body, schema), searcher, deadline, generator);
                     } else {
@@ -57,7 +58,7 @@ final class ShardInspection {
     }
 
     private static void writeCandidates(
-            List<TermSuggester> suggesters, IndexSearcher searcher, SearchDeadline deadline, JsonGenerator generator)
+            List<TermSuggester> suggesters, LiveSearcher searcher, SearchDeadline deadline, JsonGenerator generator)
             throws IOException {
         generator.writeStartArray();
         for (TermSuggester suggester : suggesters) {
@@ -67,7 +68,7 @@ final class ShardInspection {
     }
 
     /** Writes null if the document does not exist. */
-    private static void explainScore(Query query, String id, IndexSearcher searcher, JsonGenerator generator)
+    private static void explainScore(Query query, String id, LiveSearcher searcher, JsonGenerator generator)
             throws IOException {
         for (LeafReaderContext leaf : searcher.getLeafContexts()) {
             int docId = new StoredDocuments(leaf.reader()).findDocId(id);

@@ -53,8 +53,12 @@ public final class ShardSearchService implements AutoCloseable {
     private final SearchLimits limits;
     private final Semaphore largeFetchPermits;
     private final ReadQueue readQueue;
-    private final ExecutorService cacheBuilder = Executors.newSingleThreadExecutor(
+
+    /** Searches are several times dearer until a field is copied, so a busy node recovers fastest with many builds. */
+    private final ExecutorService cacheBuilder = Executors.newFixedThreadPool(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
             Thread.ofPlatform().name("search-cache").daemon().factory());
+
     private final SegmentCache cache;
     private final AggregationCache aggregationCache;
     private final Set<ActiveSearch> activeSearches = ConcurrentHashMap.newKeySet();
@@ -143,7 +147,7 @@ public final class ShardSearchService implements AutoCloseable {
         deadline.lowerTimeout(Duration.ofMillis(request.timeoutMillis()));
         ActiveSearch search = new ActiveSearch(sender.node(), request.searchId(), deadline);
         activeSearches.add(search);
-        Function<ShardView, IndexSearcher> searchers = view -> new LiveSearcher(
+        Function<ShardView, LiveSearcher> searchers = view -> new LiveSearcher(
                 view.getSearcher(),
                 Segment.getCachedShard(view, cache, this::handleBuildFailure),
                 deadline::throwIfExpired);

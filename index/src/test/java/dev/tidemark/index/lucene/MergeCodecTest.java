@@ -6,25 +6,32 @@ import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.memory.RandomDocuments;
+import dev.tidemark.index.search.cache.FieldLengthFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LogDocMergePolicy;
 import org.apache.lucene.index.NoMergePolicy;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.packed.PackedInts;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -71,7 +78,27 @@ class MergeCodecTest {
             config.setMergePolicy(policy);
             writer.forceMerge(1);
         }
+        if (codec instanceof MergeCodec) {
+            checkStoredLengths(directory);
+        }
         return readFiles(directory);
+    }
+
+    private static void checkStoredLengths(Directory directory) throws IOException {
+        try (DirectoryReader reader = DirectoryReader.open(directory)) {
+            LeafReader segment = reader.leaves().getFirst().reader();
+            long[] expected = new long[segment.maxDoc()];
+            for (TermsEnum terms = segment.terms("text").iterator(); terms.next() != null; ) {
+                for (PostingsEnum postings = terms.postings(null); postings.nextDoc() != PostingsEnum.NO_MORE_DOCS; ) {
+                    expected[postings.docID()] += postings.freq();
+                }
+            }
+            PackedInts.Reader stored = FieldLengthFile.readFields(segment).get("text");
+            assertThat(IntStream.range(0, expected.length)
+                            .mapToLong(stored::get)
+                            .toArray())
+                    .isEqualTo(expected);
+        }
     }
 
     /** Its positions fill a batch, and its terms share their first eight bytes. */

@@ -121,7 +121,10 @@ final class RandomSearches {
         String words = createWords(1 + random.nextInt(4));
         String option = pickText(
                 "'operator': 'or'", "'operator': 'and'", "'minimum_should_match': 2", "'analyzer': 'synonyms'");
-        return switch (random.nextInt(6)) {
+        return switch (random.nextInt(7)) {
+            case 6 ->
+                "{'%s': {'%s': '%s'}}"
+                        .formatted(pickText("match_phrase_prefix", "match_bool_prefix"), field, createWords(2));
             case 0 ->
                 "{'match_phrase': {'%s': {'query': '%s', %s}}}"
                         .formatted(field, createWords(2), pickText("'slop': 0", "'slop': 3", "'analyzer': 'synonyms'"));
@@ -135,7 +138,11 @@ final class RandomSearches {
     private String createFilter() {
         int price = random.nextInt(105) - 5;
         int created = 9900 + random.nextInt(2100);
-        return switch (random.nextInt(13)) {
+        return switch (random.nextInt(14)) {
+            case 13 ->
+                "{'range': {'seller': {'%s': 's%d', '%s': 's%d'}}}"
+                        .formatted(
+                                pickText("gt", "gte"), random.nextInt(300), pickText("lt", "lte"), random.nextInt(300));
             case 0 -> "{'term': {'brand': 'b%d'}}".formatted(pickSkewed(45));
             case 1 -> "{'term': {'seller': 's%d'}}".formatted(random.nextInt(300));
             case 2 -> "{'range': {'price': {'gt': %d, 'lte': %d}}}".formatted(price, price + pickSkewed(200));

@@ -3,6 +3,9 @@ package dev.tidemark.index.search.cache;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.function.Consumer;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,19 +22,23 @@ import org.jspecify.annotations.Nullable;
  *   <li>the highest impact number, and the number of postings;
  *   <li>the postings;
  *   <li>the highest impact number of each complete block of {@link #BLOCK_SIZE} postings;
- *   <li>for a {@linkplain #hasBitSet frequent} term, for each 32 documents, their bits and the postings before them.
+ *   <li>for a {@linkplain #hasBitSet frequent} term, a bit for each document, and then the number of postings before each 64 documents.
  * </ol>
+ *
+ * <p>Between the table and the entries are the entries' offsets, and then their {@link TermSignature}s. All three are in the order of the terms.
  */
 public final class CachedPostings implements FieldCopy {
     static final int BLOCK_SIZE = 64;
     static final int HEADER_WORDS = 2;
 
     private static final int MIN_BIT_SET_DOC_FREQ = 256;
+    private static final int SIGNATURES_PER_BATCH = 1024;
     private static final int WORDS_PER_CACHE_LINE = 16;
 
     final MemorySegment memory;
     final int impactBits;
     final int maxDoc;
+    final int termCount;
     private final Arena arena;
     private final int slotCount;
 
@@ -46,10 +53,11 @@ public final class CachedPostings implements FieldCopy {
      */
     record ImpactFactors(float averageLength, float[] factors, float[] maxFactors) {}
 
-    CachedPostings(Arena arena, MemorySegment memory, int slotCount, int impactBits, int maxDoc, int[] impacts) {
+    CachedPostings(Arena arena, MemorySegment memory, int termCount, int impactBits, int maxDoc, int[] impacts) {
         this.arena = arena;
         this.memory = memory;
-        this.slotCount = slotCount;
+        this.termCount = termCount;
+        slotCount = countSlots(termCount);
         this.impactBits = impactBits;
         this.maxDoc = maxDoc;
         this.impacts = impacts;
@@ -57,6 +65,10 @@ public final class CachedPostings implements FieldCopy {
 
     static boolean hasBitSet(int docFreq, int maxDoc) {
         return docFreq >= MIN_BIT_SET_DOC_FREQ && docFreq >= maxDoc / Integer.SIZE;
+    }
+
+    static int countSlots(int termCount) {
+        return termCount + termCount / 2 + 1;
     }
 
     static int selectFirstSlot(int hash, int slotCount) {
@@ -110,13 +122,63 @@ public final class CachedPostings implements FieldCopy {
     }
 
     public @Nullable PostingList findTerm(TermKey key) {
+        int keyOffset = findKeyOffset(key);
+        return keyOffset == 0 ? null : openList(keyOffset);
+    }
+
+    /** Passes at least the terms within {@code editCount} edits of {@code term} to {@code visitor}, which must not keep them. */
+    public void visitSimilarTerms(BytesRef term, int editCount, Consumer<BytesRef> visitor) {
+        int signature = TermSignature.computeSignature(term);
+        BytesRefBuilder candidate = new BytesRefBuilder();
+        int[] values = new int[SIGNATURES_PER_BATCH];
+        for (int first = 0; first < termCount; first += values.length) {
+            int count = Math.min(values.length, termCount - first);
+            MemorySegment.copy(
+                    memory,
+                    ValueLayout.JAVA_INT_UNALIGNED,
+                    (2L * slotCount + termCount + first) * Integer.BYTES,
+                    values,
+                    0,
+                    count);
+            for (int i = 0; i < count; i++) {
+                values[i] = TermSignature.computeMinDistance(signature, values[i]);
+            }
+            for (int i = 0; i < count; i++) {
+                if (values[i] <= editCount) {
+                    visitor.accept(readTerm(getKeyOffset(first + i), candidate));
+                }
+            }
+        }
+    }
+
+    int getKeyOffset(int ordinal) {
+        return readWord(2 * slotCount + ordinal);
+    }
+
+    BytesRef readTerm(int keyOffset, BytesRefBuilder term) {
+        int length = (char) readWord(keyOffset);
+        term.growNoCopy(length);
+        term.setLength(length);
+        for (int i = 0; i < length; i++) {
+            int position = TermKey.LENGTH_BYTES + i;
+            term.setByteAt(i, (byte) (readWord(keyOffset + (position >> 2)) >>> (position * Byte.SIZE)));
+        }
+        return term.get();
+    }
+
+    PostingList openList(int keyOffset) {
+        return new PostingList(this, keyOffset + TermKey.countWords((char) readWord(keyOffset)) + HEADER_WORDS);
+    }
+
+    /** Returns 0 if the field lacks the term. */
+    int findKeyOffset(TermKey key) {
         for (int slot = selectFirstSlot(key.hash, slotCount); ; slot = selectNextSlot(slot, slotCount)) {
             long content = readSlot(slot);
             if (content == 0) {
-                return null;
+                return 0;
             }
             if ((int) (content >> Integer.SIZE) == key.hash && hasKey((int) content, key.words)) {
-                return new PostingList(this, (int) content + key.words.length + HEADER_WORDS);
+                return (int) content;
             }
         }
     }

@@ -22,6 +22,7 @@ public final class CachedSegment {
     /** Null if no document is deleted. */
     private final long @Nullable [] liveWords;
 
+    private final @Nullable MemoryReader memory;
     private final int maxDoc;
     private final boolean sorted;
     private final SegmentCache.@Nullable SegmentEntries entries;
@@ -38,6 +39,7 @@ public final class CachedSegment {
         this.leaf = leaf;
         this.entries = entries;
         reader = leaf.reader();
+        memory = FilterLeafReader.unwrap(reader) instanceof MemoryReader unwrapped ? unwrapped : null;
         maxDoc = reader.maxDoc();
         liveWords = copyLiveWords(reader);
         sorted = reader.getMetaData().sort() != null;
@@ -75,6 +77,10 @@ public final class CachedSegment {
         return reader;
     }
 
+    public boolean isInMemory() {
+        return memory != null;
+    }
+
     /** Returns whether the doc ids follow the index sort. Those of an in-memory segment do not. */
     public boolean isSorted() {
         return sorted;
@@ -82,6 +88,10 @@ public final class CachedSegment {
 
     /** Returns the copy of a numeric field's values, or of a keyword field's ordinals. */
     public @Nullable HeapColumn findColumn(String fieldName) throws IOException {
+        if (memory != null) {
+            MemoryReader.DenseValues values = memory.findDenseValues(fieldName);
+            return values == null ? null : HeapColumn.wrapValues(values, maxDoc);
+        }
         return (HeapColumn) shard.findCopy(this, fieldName, CopyKind.COLUMN);
     }
 
@@ -125,12 +135,12 @@ public final class CachedSegment {
         if (liveWords == null) {
             return null;
         }
-        if (FilterLeafReader.unwrap(reader) instanceof MemoryReader memory) {
+        if (memory != null) {
             return DeletedTotals.createEmpty(reader.maxDoc())
                     .applyLiveDocs(liveWords, memory.getFieldLengths(fieldName));
         }
         return Objects.requireNonNull(entries)
-                .getLengths(fieldName)
+                .getLengths(reader, fieldName)
                 .sumDeletedDocuments(reader, liveWords, deadlineCheck);
     }
 

@@ -35,7 +35,9 @@ final class FieldLengths {
     private int[] partialLengths = new int[0];
     private BytesRef nextTerm = new BytesRef();
 
-    FieldLengths(String fieldName) {
+    /** Without {@code storedLengths} from a {@link FieldLengthFile}, they are counted on first use. */
+    FieldLengths(String fieldName, PackedInts.@Nullable Reader storedLengths) {
+        lengths = storedLengths;
         this.fieldName = fieldName;
     }
 
@@ -48,7 +50,7 @@ final class FieldLengths {
         return totals;
     }
 
-    /** Computes the lengths on first use. {@code deadlineCheck} may throw. */
+    /** {@code deadlineCheck} may throw. */
     PackedInts.Reader getLengths(LeafReader segment, Runnable deadlineCheck) throws IOException {
         while (true) {
             PackedInts.Reader result = lengths;
@@ -117,7 +119,7 @@ final class FieldLengths {
         return false;
     }
 
-    private static PackedInts.Reader packLengths(int[] counts) {
+    static PackedInts.Reader packLengths(int[] counts) {
         int bitCount = PackedInts.bitsRequired(Arrays.stream(counts).max().orElse(0));
         PackedInts.Mutable packed = PackedInts.getMutable(counts.length, bitCount, PackedInts.COMPACT);
         for (int docId = 0; docId < counts.length; docId++) {

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -23,6 +24,10 @@ public final class HeapColumn implements FieldCopy {
     private static final int SAMPLE_COUNT_BITS = 6;
 
     private final byte[] codes;
+
+    /** The values of an in-memory segment, which are read in place of {@code codes}. */
+    private final long @Nullable [] unpackedValues;
+
     private final int bitsPerCode;
     private final long codeMask;
     private final long minimum;
@@ -40,6 +45,7 @@ public final class HeapColumn implements FieldCopy {
 
     private HeapColumn(SingleValues values, int maxDoc, long minimum, long maximum, int bitsPerCode)
             throws IOException {
+        unpackedValues = null;
         this.maxDoc = maxDoc;
         this.minimum = minimum;
         this.maximum = maximum;
@@ -62,6 +68,24 @@ public final class HeapColumn implements FieldCopy {
         sampleShift = Math.max(0, PackedInts.bitsRequired(maxDoc) - SAMPLE_COUNT_BITS);
         samples = new long[dense && bitsPerCode < Long.SIZE && !(rises && falls) ? (maxDoc >> sampleShift) + 2 : 0];
         Arrays.setAll(samples, i -> readCode((int) Math.min((long) i << sampleShift, maxDoc - 1)));
+    }
+
+    private HeapColumn(MemoryReader.DenseValues values, int maxDoc) {
+        this.maxDoc = maxDoc;
+        unpackedValues = values.values();
+        minimum = values.minimum();
+        maximum = values.maximum();
+        dense = true;
+        codes = new byte[0];
+        bitsPerCode = 0;
+        codeMask = 0;
+        samples = new long[0];
+        sampleShift = 0;
+    }
+
+    /** Returns null if the codes would not fit in a long. */
+    static @Nullable HeapColumn wrapValues(MemoryReader.DenseValues values, int maxDoc) {
+        return values.maximum() - values.minimum() == -1 ? null : new HeapColumn(values, maxDoc);
     }
 
     /** Returns null if there are no values, or if the codes would not fit in a long or in an array. */
@@ -126,13 +150,28 @@ public final class HeapColumn implements FieldCopy {
         return new int[] {Math.min(lowerEdge, upperEdge), Math.max(lowerEdge, upperEdge)};
     }
 
-    /** Returns the doc id that separates the codes below {@code code} from the others, in a monotonic column. */
-    private int findEdge(long code) {
+    /** Returns a doc id from which all values are past {@code value}, in the column's order. It reads no values. */
+    public int findEndAfter(long value) {
+        if (samples.length == 0 || value < minimum || value > maximum) {
+            return maxDoc;
+        }
+        int sample = Math.max(findSample(value - minimum + 1), findSample(value - minimum + 2));
+        return (int) Math.min(maxDoc, (long) sample << sampleShift);
+    }
+
+    private int findSample(long code) {
         boolean rising = samples[0] < samples[samples.length - 1];
         int sample = 0;
         while (sample < samples.length && (samples[sample] < code) == rising) {
             sample++;
         }
+        return sample;
+    }
+
+    /** Returns the doc id that separates the codes below {@code code} from the others, in a monotonic column. */
+    private int findEdge(long code) {
+        boolean rising = samples[0] < samples[samples.length - 1];
+        int sample = findSample(code);
         if (sample == 0 || sample == samples.length) {
             return sample == 0 ? 0 : maxDoc;
         }
@@ -239,6 +278,9 @@ public final class HeapColumn implements FieldCopy {
     }
 
     private long readCode(int docId) {
+        if (unpackedValues != null) {
+            return unpackedValues[docId] - minimum + 1;
+        }
         long bitOffset = (long) docId * bitsPerCode;
         return ((long) LONGS.get(codes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & codeMask;
     }

@@ -1,12 +1,11 @@
 package dev.tidemark.index.search.cache;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiReader;
@@ -15,7 +14,6 @@ import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermQuery;
@@ -46,12 +44,18 @@ public final class LiveSearcher extends IndexSearcher {
     };
 
     private final CachedShard shard;
-    private final Map<Term, ShardTerm> terms = new HashMap<>();
+    private final Map<Term, ShardTerm> terms;
     private final Runnable deadlineCheck;
+    private @Nullable IndexReader cachedReader;
 
     /** {@code deadlineCheck} runs before each count, and may throw. */
     public LiveSearcher(IndexSearcher base, CachedShard shard, Runnable deadlineCheck) {
+        this(base, shard, deadlineCheck, new HashMap<>());
+    }
+
+    private LiveSearcher(IndexSearcher base, CachedShard shard, Runnable deadlineCheck, Map<Term, ShardTerm> terms) {
         super(base.getTopReaderContext());
+        this.terms = terms;
         this.shard = shard;
         this.deadlineCheck = deadlineCheck;
         setQueryCache(null);
@@ -78,25 +82,26 @@ public final class LiveSearcher extends IndexSearcher {
         return shard.getStatistics(fieldName, deadlineCheck).normalization();
     }
 
-    /**
-     * A phrase reads a document's positions again for each repetition of a term, which can take seconds. So the weight of
-     * a query with a repeated term checks the deadline among them.
-     */
-    public LeafWeight createInterruptibleWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
-        List<Term> queryTerms = new ArrayList<>();
-        query.visit(new QueryVisitor() {
-            @Override
-            public void consumeTerms(Query leaf, Term... leafTerms) {
-                queryTerms.addAll(Arrays.asList(leafTerms));
-            }
-        });
-        IndexSearcher searcher = this;
-        if (Set.copyOf(queryTerms).size() < queryTerms.size()) {
-            MultiReader reader = new MultiReader(shard.getSegments().stream()
-                    .map(segment -> new DeadlineReader(segment.getReader(), deadlineCheck))
+    public List<CachedSegment> getSegments() {
+        return shard.getSegments();
+    }
+
+    public void checkDeadline() {
+        deadlineCheck.run();
+    }
+
+    /** Returns the shard as {@link CachedReader}s, which most searches do not need. */
+    public IndexReader getCachedReader() throws IOException {
+        if (cachedReader == null) {
+            cachedReader = new MultiReader(getSegments().stream()
+                    .map(segment -> new CachedReader(segment, deadlineCheck))
                     .toArray(LeafReader[]::new));
-            searcher = new LiveSearcher(new IndexSearcher(reader), shard, deadlineCheck);
         }
+        return cachedReader;
+    }
+
+    public LeafWeight createCachedWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
+        IndexSearcher searcher = new LiveSearcher(new IndexSearcher(getCachedReader()), shard, deadlineCheck, terms);
         return new LeafWeight(searcher.createWeight(query, scoreMode, boost), searcher.getLeafContexts());
     }
 

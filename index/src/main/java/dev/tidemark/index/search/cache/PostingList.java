@@ -5,6 +5,7 @@ import static dev.tidemark.index.search.cache.CachedPostings.BLOCK_SIZE;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import org.apache.lucene.util.FixedBitSet;
 
 /**
  * The postings of one term in a {@link CachedPostings}, deleted documents included. Calls may come in any order of doc
@@ -12,7 +13,7 @@ import java.util.Arrays;
  */
 public final class PostingList {
     /** Where one list is this much denser than the other, searching in it is cheaper than reading all of it. */
-    private static final int SEARCH_DENSITY_RATIO = 32;
+    private static final int SEARCH_DENSITY_RATIO = 16;
 
     private static final int FIRST_STEP = 8;
 
@@ -74,13 +75,24 @@ public final class PostingList {
         return low;
     }
 
+    /** Returns the number of postings before {@code docId}. */
+    int findIndex(int docId) {
+        return findOffset(docId) - start;
+    }
+
+    int readDocId(int index) {
+        return readWord(start + index) >>> impactBits;
+    }
+
+    int readFrequency(int index) {
+        return getImpact(readWord(start + index) & ((1 << impactBits) - 1)) >>> Byte.SIZE;
+    }
+
     int countLiveDocuments(long[] liveWords) {
         int liveCount = 0;
         if (bitSetOffset != 0) {
             for (int i = 0; i < liveWords.length; i++) {
-                long bits = Integer.toUnsignedLong(readWord(bitSetOffset + 4 * i))
-                        | ((long) readWord(bitSetOffset + 4 * i + 2) << Integer.SIZE);
-                liveCount += Long.bitCount(bits & liveWords[i]);
+                liveCount += Long.bitCount(readBits(i) & liveWords[i]);
             }
             return liveCount;
         }
@@ -138,7 +150,7 @@ public final class PostingList {
             return readImpacts(docIds, count, table, results);
         }
         for (int i = 0; i < count; i++) {
-            results[i] = (readWord(bitSetOffset + 2 * (docIds[i] >> 5)) >>> docIds[i]) & 1;
+            results[i] = (int) (readBits(docIds[i] >> 6) >>> docIds[i]) & 1;
         }
         return true;
     }
@@ -152,9 +164,8 @@ public final class PostingList {
             readImpactsByRank(docIds, count, impacts);
             return true;
         }
-        long expectedCount = (long) getDocFreq() * (docIds[count - 1] - docIds[0]) / field.maxDoc;
-        if (count <= 2 || expectedCount > (long) SEARCH_DENSITY_RATIO * count) {
-            searchPostings(docIds, count, impacts);
+        if (getDocFreq() > SEARCH_DENSITY_RATIO * count && count <= SEARCH_DENSITY_RATIO) {
+            searchPostings(start, end, docIds, count, impacts);
             return true;
         }
         int firstOffset = findOffset(docIds[0]);
@@ -164,6 +175,8 @@ public final class PostingList {
         }
         if (endOffset - firstOffset <= count / SEARCH_DENSITY_RATIO) {
             searchDocuments(firstOffset, endOffset, docIds, count, impacts);
+        } else if (endOffset - firstOffset > SEARCH_DENSITY_RATIO * count) {
+            searchPostings(firstOffset, endOffset, docIds, count, impacts);
         } else {
             joinLists(firstOffset, endOffset, docIds, count, table, impacts);
         }
@@ -174,15 +187,24 @@ public final class PostingList {
         int impactMask = (1 << impactBits) - 1;
         for (int i = 0; i < count; i++) {
             int docId = docIds[i];
-            int presenceMask = -((readWord(bitSetOffset + 2 * (docId >> 5)) >>> docId) & 1);
+            int presenceMask = -((int) (readBits(docId >> 6) >>> docId) & 1);
             impacts[i] = readWord(start + (countPostingsBefore(docId) & presenceMask)) & impactMask & presenceMask;
         }
     }
 
-    private void searchPostings(int[] docIds, int count, int[] impacts) {
+    /** The binary searches advance together, so that their cache misses overlap. */
+    private void searchPostings(int firstOffset, int endOffset, int[] docIds, int count, int[] impacts) {
+        int[] offsets = impacts;
+        Arrays.fill(offsets, 0, count, firstOffset);
+        for (int length = endOffset - firstOffset; length > 1; length -= length >> 1) {
+            int half = length >> 1;
+            for (int i = 0; i < count; i++) {
+                offsets[i] +=
+                        half & ~((docIds[i] - (readWord(offsets[i] + half) >>> impactBits)) >> (Integer.SIZE - 1));
+            }
+        }
         for (int i = 0; i < count; i++) {
-            int offset = findOffset(docIds[i]);
-            int difference = offset < end ? readWord(offset) - (docIds[i] << impactBits) : 0;
+            int difference = readWord(offsets[i]) - (docIds[i] << impactBits);
             impacts[i] = difference >>> impactBits == 0 ? difference : 0;
         }
     }
@@ -234,8 +256,14 @@ public final class PostingList {
     }
 
     private int countPostingsBefore(int docId) {
-        int offset = bitSetOffset + 2 * (docId >> 5);
-        return readWord(offset + 1) + Integer.bitCount(readWord(offset) & ((1 << docId) - 1));
+        int index = docId >> 6;
+        return readWord(bitSetOffset + 2 * FixedBitSet.bits2words(field.maxDoc) + index)
+                + Long.bitCount(readBits(index) & ((1L << docId) - 1));
+    }
+
+    private long readBits(int index) {
+        return memory.get(
+                ValueLayout.JAVA_LONG_UNALIGNED, (long) bitSetOffset * Integer.BYTES + (long) index * Long.BYTES);
     }
 
     /** Returns the first offset whose doc id is at least {@code docId}, or {@code end}. */

@@ -29,7 +29,7 @@ final class PostingsCopier {
     /** Bit sets add about a fifth to the 4 bytes of a posting, and at most triple them. */
     private static final int ESTIMATED_BYTES_PER_POSTING = 5;
 
-    private static final int ESTIMATED_BYTES_PER_TERM = 40;
+    private static final int ESTIMATED_BYTES_PER_TERM = 44;
     private static final int NORM_COUNT = 256;
     private static final int MAX_FREQUENCY = 1 << 10;
 
@@ -53,7 +53,7 @@ final class PostingsCopier {
     private PostingsCopier(MemorySegment memory, int termCount, byte[] norms) {
         this.memory = memory;
         this.norms = norms;
-        slotCount = countSlots(termCount);
+        slotCount = CachedPostings.countSlots(termCount);
         starts = new int[termCount];
         impactBits = Math.min(ImpactTable.IMPACT_BITS, Integer.SIZE - 1 - PackedInts.bitsRequired(norms.length));
     }
@@ -72,22 +72,23 @@ final class PostingsCopier {
         long wordCount = PADDING_WORDS;
         int termCount = 0;
         for (TermsEnum iterator = terms.iterator(); iterator.next() != null; termCount++) {
-            wordCount +=
-                    TermKey.countWords(iterator.term()) + HEADER_WORDS + countListWords(iterator.docFreq(), maxDoc);
+            wordCount += TermKey.countWords(iterator.term().length)
+                    + HEADER_WORDS
+                    + countListWords(iterator.docFreq(), maxDoc);
         }
-        wordCount += 2L * countSlots(termCount);
+        wordCount += 2L * CachedPostings.countSlots(termCount) + 2L * termCount;
         if (wordCount > Math.min(maxBytes / Integer.BYTES, Integer.MAX_VALUE / 2)) {
             return null;
         }
         Arena arena = Arena.ofShared();
         CachedPostings copy = null;
         try {
-            MemorySegment memory = arena.allocate(wordCount * Integer.BYTES, Long.BYTES);
+            MemorySegment memory = HugePages.allocateMemory(arena, wordCount * Integer.BYTES);
             PostingsCopier copier = new PostingsCopier(memory, termCount, readNorms(segment, fieldName));
             if (copier.tryAddTerms(terms.iterator())) {
                 int[] impacts =
                         copier.rankImpacts(new LengthNormalization(terms.getSumTotalTermFreq(), terms.getDocCount()));
-                copy = new CachedPostings(arena, memory, copier.slotCount, copier.impactBits, maxDoc, impacts);
+                copy = new CachedPostings(arena, memory, termCount, copier.impactBits, maxDoc, impacts);
             }
             return copy;
         } finally {
@@ -97,12 +98,8 @@ final class PostingsCopier {
         }
     }
 
-    private static int countSlots(int termCount) {
-        return termCount + termCount / 2 + 1;
-    }
-
     private static long countListWords(int docFreq, int maxDoc) {
-        long bitSetWords = CachedPostings.hasBitSet(docFreq, maxDoc) ? 4L * FixedBitSet.bits2words(maxDoc + 1) : 0;
+        long bitSetWords = CachedPostings.hasBitSet(docFreq, maxDoc) ? 3L * FixedBitSet.bits2words(maxDoc) : 0;
         return bitSetWords + docFreq + docFreq / BLOCK_SIZE;
     }
 
@@ -117,8 +114,10 @@ final class PostingsCopier {
 
     private boolean tryAddTerms(TermsEnum terms) throws IOException {
         PostingsEnum postings = null;
-        int offset = 2 * slotCount;
+        int offset = 2 * slotCount + 2 * starts.length;
         for (int ordinal = 0; terms.next() != null; ordinal++) {
+            writeWord(2 * slotCount + ordinal, offset);
+            writeWord(2 * slotCount + starts.length + ordinal, TermSignature.computeSignature(terms.term()));
             offset = addKey(terms.term(), offset) + HEADER_WORDS;
             CpuScheduler.yieldCpu();
             starts[ordinal] = offset;
@@ -208,16 +207,16 @@ final class PostingsCopier {
     }
 
     private void addBitSet(int start, int docFreq) {
-        int end = start + (int) countListWords(docFreq, norms.length);
+        int offset = start + docFreq + docFreq / BLOCK_SIZE;
+        int longCount = FixedBitSet.bits2words(norms.length);
         int index = 0;
-        int endDocId = Integer.SIZE;
-        for (int offset = start + docFreq + docFreq / BLOCK_SIZE; offset < end; offset += 2, endDocId += Integer.SIZE) {
-            writeWord(offset + 1, index);
-            int bits = 0;
-            for (int docId; index < docFreq && (docId = readWord(start + index) >>> impactBits) < endDocId; index++) {
-                bits |= 1 << docId;
+        for (int i = 0; i < longCount; i++) {
+            writeWord(offset + 2 * longCount + i, index);
+            long bits = 0;
+            for (int docId; index < docFreq && (docId = readWord(start + index) >>> impactBits) >> 6 == i; index++) {
+                bits |= 1L << docId;
             }
-            writeWord(offset, bits);
+            memory.set(JAVA_LONG_UNALIGNED, (offset + 2L * i) * Integer.BYTES, bits);
         }
     }
 

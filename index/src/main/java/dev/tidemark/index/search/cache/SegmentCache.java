@@ -16,10 +16,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +68,7 @@ public final class SegmentCache {
     }
 
     /**
-     * Builds, on the calling thread, the copies of the fields that recent searches of {@code indexId} have read often.
+     * Loads the lengths of text fields, and builds, on the calling thread, the copies of the fields that recent searches of {@code indexId} have read often.
      * It uses only free memory, and a search that needs that memory takes it back. {@code readers} must stay open. See
      * journal/cache-warming.md.
      */
@@ -83,6 +85,9 @@ public final class SegmentCache {
                 .sorted(Comparator.comparingInt(LeafReader::maxDoc))
                 .toList()) {
             SegmentEntries entries = findEntries(indexId, reader);
+            if (entries != null) {
+                entries.warmLengths(reader);
+            }
             for (FieldKey field : fields) {
                 if (entries != null
                         && field.kind().canCopyField(reader, field.fieldName())
@@ -189,7 +194,7 @@ public final class SegmentCache {
     /** The entries of one segment. */
     final class SegmentEntries {
         private final Map<FieldKey, Entry> entries = new ConcurrentHashMap<>();
-        private final Map<String, FieldLengths> lengths = new ConcurrentHashMap<>();
+        private final Map<String, FieldLengths> lengths = new HashMap<>();
         private final long indexId;
 
         /** The open cores of this segment. Guarded by the cache's lock. */
@@ -200,15 +205,27 @@ public final class SegmentCache {
         }
 
         /** Scores need the lengths, so they are outside the byte limit. They take about one byte per document. */
-        FieldLengths getLengths(String fieldName) {
-            return lengths.computeIfAbsent(fieldName, FieldLengths::new);
+        FieldLengths getLengths(LeafReader reader, String fieldName) throws IOException {
+            synchronized (lengths) {
+                if (lengths.isEmpty()) {
+                    FieldLengthFile.readFields(reader)
+                            .forEach((name, stored) -> lengths.put(name, new FieldLengths(name, stored)));
+                }
+                return lengths.computeIfAbsent(fieldName, _ -> new FieldLengths(fieldName, null));
+            }
+        }
+
+        private void warmLengths(LeafReader reader) throws IOException {
+            for (FieldInfo field : reader.getFieldInfos()) {
+                // Any field loads the file, which a commit's reader can do only now.
+                FieldLengths fieldLengths = getLengths(reader, field.name);
+                if (field.hasNorms() && Terms.getTerms(reader, field.name).getSumDocFreq() > reader.maxDoc()) {
+                    fieldLengths.getLengths(reader, CpuScheduler::yieldCpu);
+                }
+            }
         }
 
         private void warmField(LeafReader reader, FieldKey field) throws IOException {
-            if (field.kind() == CopyKind.POSTINGS
-                    && reader.getFieldInfos().fieldInfo(field.fieldName()).hasNorms()) {
-                getLengths(field.fieldName()).getLengths(reader, CpuScheduler::yieldCpu);
-            }
             Entry entry = findEntry(reader, field.fieldName(), field.kind());
             if (entry != null) {
                 entry.warmCopy(reader);

@@ -62,6 +62,15 @@ public final class ShardTerm {
         return seekTerm(segment).postings(null, flags);
     }
 
+    public boolean hasLiveDocument() throws IOException {
+        for (CachedSegment segment : shard.getSegments().reversed()) {
+            if (countLiveDocuments(segment) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public int countLiveDocuments() throws IOException {
         if (liveCount < 0) {
             liveCount = shard.findLiveCount(term);

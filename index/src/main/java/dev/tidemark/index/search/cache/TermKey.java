@@ -5,7 +5,7 @@ import org.apache.lucene.util.StringHelper;
 
 /** A term in the form in which {@link CachedPostings} looks it up. Immutable. */
 public final class TermKey {
-    private static final int LENGTH_BYTES = 2;
+    static final int LENGTH_BYTES = 2;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     final int[] words;
@@ -16,13 +16,13 @@ public final class TermKey {
         hash = hashWords(words);
     }
 
-    static int countWords(BytesRef term) {
-        return Math.ceilDiv(LENGTH_BYTES + term.length, Integer.BYTES);
+    static int countWords(int termLength) {
+        return Math.ceilDiv(LENGTH_BYTES + termLength, Integer.BYTES);
     }
 
     /** The length comes first, so no key is a prefix of another. An indexed term has fewer than 32,767 bytes. */
     static int[] packBytes(BytesRef term) {
-        int[] words = new int[countWords(term)];
+        int[] words = new int[countWords(term.length)];
         words[0] = Math.min(term.length, Character.MAX_VALUE);
         for (int i = 0; i < term.length; i++) {
             int position = LENGTH_BYTES + i;

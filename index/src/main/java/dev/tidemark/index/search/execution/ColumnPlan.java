@@ -8,24 +8,25 @@ import dev.tidemark.index.search.query.GeoArea;
 import dev.tidemark.index.search.query.NumericRange;
 import java.io.IOException;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A condition on numbers or points. It tests a batch by reading doc values. To lead, it takes candidates from the cached
- * {@link ValueIndex} or else from Lucene's points, or it scans the column if most documents match.
+ * A condition on numbers or points. It tests a batch by reading doc values. If few documents match, a superset of them from the cached {@link ValueIndex}, or else from Lucene's points, is a further clause.
  */
 final class ColumnPlan extends Plan {
     /** Testing this many documents costs about as much as a search in a cached index. */
-    private static final int MIN_COST_FOR_SEARCH = 128;
+    private static final int MIN_COST_FOR_SEARCH = 256;
 
     /** The same for an estimate from Lucene's points. */
     private static final int MIN_COST_FOR_POINTS = 4096;
 
-    /** A candidate from an index must be sorted, which a posting need not. */
-    private static final int COST_PER_CANDIDATE = 3;
+    /** A random read of a column costs about as much as gathering this many candidates from an index. */
+    private static final int CANDIDATES_PER_RANDOM_READ = 3;
+
+    /** Gathering one candidate costs about as much as scanning this many documents of a column. */
+    private static final int SCANNED_DOCUMENTS_PER_CANDIDATE = 8;
 
     private final ColumnCondition condition;
     private final @Nullable Plan points;
@@ -52,7 +53,7 @@ final class ColumnPlan extends Plan {
         CachedSegment segment = range.segment();
         HeapColumn column = segment.findColumn(condition.fieldName());
         if (column != null && condition instanceof NumericRange(String _, long lowest, long highest)) {
-            int[] interval = column.findInterval(lowest, highest, leadCost > MIN_COST_FOR_SEARCH / 4);
+            int[] interval = column.findInterval(lowest, highest, leadCost > MIN_COST_FOR_SEARCH);
             if (interval != null) {
                 return interval[0] < interval[1] ? new IntervalMatcher(workspace, interval[0], interval[1]) : null;
             }
@@ -60,27 +61,29 @@ final class ColumnPlan extends Plan {
         ValueIndex index = leadCost > MIN_COST_FOR_SEARCH
                 ? segment.findValueIndex(condition.fieldName(), condition instanceof GeoArea)
                 : null;
+        long maxCandidateCount = Math.min(
+                CANDIDATES_PER_RANDOM_READ * leadCost, (range.end() - range.start()) / SCANNED_DOCUMENTS_PER_CANDIDATE);
+        long candidateCount = segment.getMaxDoc();
+        Matcher candidates = null;
         if (index != null) {
             workspace.maybeCheckDeadline();
             int[] slices = index.findSlices(condition.listKeyRanges());
-            long cost = 0;
+            candidateCount = 0;
             for (int i = 0; i < slices.length; i += 2) {
-                cost += (long) COST_PER_CANDIDATE * (slices[i + 1] - slices[i]);
+                candidateCount += slices[i + 1] - slices[i];
             }
-            boolean selective = cost < leadCost && cost < segment.getMaxDoc() / 4;
-            return new ColumnMatcher(segment, column, cost, selective ? () -> gatherCandidates(index, slices) : null);
+            candidates = candidateCount < maxCandidateCount ? gatherCandidates(index, slices) : null;
+        } else if (points != null && leadCost > MIN_COST_FOR_POINTS && (column == null || !segment.isInMemory())) {
+            candidates = points.openMatcher(range, leadCost, 0);
+            candidateCount = candidates == null ? -1 : candidates.getCost();
         }
-        if (points != null && leadCost > MIN_COST_FOR_POINTS) {
-            Matcher candidates = points.openMatcher(range, leadCost, 0);
-            return candidates == null
-                    ? null
-                    : new ColumnMatcher(
-                            segment,
-                            column,
-                            candidates.getCost(),
-                            candidates.getCost() < leadCost ? () -> candidates : null);
+        // Its cost puts the test after all postings, and orders it among other such tests.
+        Matcher test = new ColumnMatcher(segment, column, Matcher.COLUMN_TEST_COST + candidateCount);
+        if (candidateCount >= maxCandidateCount) {
+            return ConjunctionMatcher.intersectMatchers(
+                    test, new IntervalMatcher(workspace, range.start(), range.end()));
         }
-        return new ColumnMatcher(segment, column, segment.getMaxDoc(), null);
+        return candidates == null ? null : ConjunctionMatcher.intersectMatchers(candidates, test);
     }
 
     private Matcher gatherCandidates(ValueIndex index, int[] slices) {
@@ -100,33 +103,12 @@ final class ColumnPlan extends Plan {
     private final class ColumnMatcher extends Matcher {
         private final CachedSegment segment;
         private final @Nullable HeapColumn column;
-        private final @Nullable Supplier<Matcher> candidateSource;
         private @Nullable SortedNumericDocValues docValues;
 
-        /** Without a {@code candidateSource} it should not lead, and {@code cost} only orders it among the other tests. */
-        ColumnMatcher(
-                CachedSegment segment,
-                @Nullable HeapColumn column,
-                long cost,
-                @Nullable Supplier<Matcher> candidateSource) {
-            super(ColumnPlan.this.workspace, cost + (candidateSource == null ? segment.getMaxDoc() : 0));
+        ColumnMatcher(CachedSegment segment, @Nullable HeapColumn column, long cost) {
+            super(ColumnPlan.this.workspace, cost);
             this.segment = segment;
             this.column = column;
-            this.candidateSource = candidateSource;
-        }
-
-        @Override
-        public int findWindowEnd(int from, int maxCount) throws IOException {
-            return candidateSource == null
-                    ? super.findWindowEnd(from, maxCount)
-                    : candidateSource.get().findWindowEnd(from, maxCount);
-        }
-
-        @Override
-        public int readMatches(int from, int to, int[] docIds) throws IOException {
-            return candidateSource == null
-                    ? super.readMatches(from, to, docIds)
-                    : retainMatches(docIds, candidateSource.get().readMatches(from, to, docIds));
         }
 
         @Override

@@ -2,11 +2,15 @@ package dev.tidemark.index.search.execution;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Documents that match any clause. */
+/** Documents that match any clause. The first clause has the most documents. */
 final class DisjunctionMatcher extends CountingMatcher {
+    /** With this many times the documents of the others, the first clause has runs that are cheaper to copy. */
+    private static final int MIN_RATIO_FOR_MERGE = 4;
+
     private DisjunctionMatcher(List<Matcher> clauses, long cost) {
         super(clauses, 1, Integer.MAX_VALUE, cost);
     }
@@ -24,6 +28,11 @@ final class DisjunctionMatcher extends CountingMatcher {
                 clauses.addAll(disjunction.clauses);
             } else {
                 clauses.add(matcher);
+            }
+        }
+        for (int i = 1; i < clauses.size(); i++) {
+            if (clauses.get(i).getCost() > clauses.getFirst().getCost()) {
+                Collections.swap(clauses, 0, i);
             }
         }
         return new DisjunctionMatcher(clauses, cost);
@@ -48,12 +57,44 @@ final class DisjunctionMatcher extends CountingMatcher {
     @Override
     public int readMatches(int from, int to, int[] docIds) throws IOException {
         WindowBitSet union = workspace.bitSets.acquireElement();
-        for (Matcher clause : clauses) {
+        int[] firstIds = workspace.ints.acquireElement();
+        int[] otherIds = workspace.ints.acquireElement();
+        int firstCount = clauses.getFirst().readMatches(from, to, firstIds);
+        int otherCount = 0;
+        boolean several = clauses.size() > 2;
+        for (int i = 1; i < clauses.size(); i++) {
             workspace.maybeCheckDeadline();
-            union.addDocuments(docIds, clause.readMatches(from, to, docIds), from);
+            int count = clauses.get(i).readMatches(from, to, otherIds);
+            union.addDocuments(otherIds, several ? count : 0, from);
+            otherCount += count;
         }
-        int count = union.drainDocuments(from, to, docIds);
+        int count;
+        if (otherCount * MIN_RATIO_FOR_MERGE <= firstCount || (!several && otherCount < 8)) {
+            otherCount = several ? union.drainDocuments(from, to, otherIds) : otherCount;
+            count = mergeDocuments(firstIds, firstCount, otherIds, otherCount, docIds);
+        } else {
+            union.addDocuments(otherIds, several ? 0 : otherCount, from);
+            union.addDocuments(firstIds, firstCount, from);
+            count = union.drainDocuments(from, to, docIds);
+        }
+        workspace.ints.releaseElement();
+        workspace.ints.releaseElement();
         workspace.bitSets.releaseElement();
         return count;
+    }
+
+    private static int mergeDocuments(int[] firstIds, int firstCount, int[] otherIds, int otherCount, int[] docIds) {
+        int count = 0;
+        int index = 0;
+        for (int other = 0; other < otherCount; other++) {
+            int docId = otherIds[other];
+            while (index < firstCount && firstIds[index] < docId) {
+                docIds[count++] = firstIds[index++];
+            }
+            index += index < firstCount && firstIds[index] == docId ? 1 : 0;
+            docIds[count++] = docId;
+        }
+        System.arraycopy(firstIds, index, docIds, count, firstCount - index);
+        return count + firstCount - index;
     }
 }

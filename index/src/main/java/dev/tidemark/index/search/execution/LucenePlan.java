@@ -14,9 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Any other query, executed by its own Lucene scorers. Its weight is created on first use. */
 final class LucenePlan extends Plan {
+    private static final int RECENT_SCORE_COUNT = 2 * Workspace.BATCH_SIZE;
+
     private final IOSupplier<LiveSearcher.LeafWeight> weightFactory;
     private final List<Plan> preconditions;
     private LiveSearcher.@Nullable LeafWeight weight;
+
+    /** The scores of the latest matches, by doc id modulo the length, so that a phrase's positions are read only once. */
+    private float[] recentScores = new float[0];
+
+    /** For each of those, the result of {@link #encodeKey}. */
+    private long[] recentKeys = new long[0];
 
     /**
      * Creates a plan whose scorers see only the documents that match all {@code preconditions}, if there are any. The
@@ -42,11 +50,12 @@ final class LucenePlan extends Plan {
                 return null;
             }
             long cost = supplier.cost();
-            return new IteratorMatcher(workspace, cost, () -> openIterator(supplier.get(Math.min(cost, leadCost))));
+            return new IteratorMatcher(
+                    workspace, cost, () -> openIterator(range.segment(), supplier.get(Math.min(cost, leadCost))));
         }
         IOSupplier<DocIdSetIterator> opener = () -> {
             ScorerSupplier supplier = openSupplier(range.segment());
-            return supplier == null ? DocIdSetIterator.empty() : openIterator(supplier.get(0));
+            return supplier == null ? DocIdSetIterator.empty() : openIterator(range.segment(), supplier.get(0));
         };
         Matcher matcher = new IteratorMatcher(workspace, Matcher.VERIFICATION_COST, opener);
         for (int i = 0; i < preconditions.size() && matcher != null; i++) {
@@ -72,22 +81,61 @@ final class LucenePlan extends Plan {
 
             @Override
             public void computeScores(int[] docIds, int count, double minScore, float[] scores) throws IOException {
+                for (int i = 0; i < count; i++) {
+                    int slot = selectSlot(docIds[i]);
+                    boolean recent = slot < recentKeys.length && recentKeys[slot] == encodeKey(segment, docIds[i]);
+                    scores[i] = recent ? recentScores[slot] : computeScore(docIds[i]);
+                }
+            }
+
+            private float computeScore(int docId) throws IOException {
+                workspace.checkDeadline();
                 if (scorer == null) {
                     scorer = Objects.requireNonNull(openSupplier(segment)).get(0);
                 }
-                DocIdSetIterator iterator = scorer.iterator();
-                for (int i = 0; i < count; i++) {
-                    workspace.checkDeadline();
-                    iterator.advance(docIds[i]);
-                    scores[i] = scorer.score();
-                }
+                scorer.iterator().advance(docId);
+                return scorer.score();
             }
         };
     }
 
-    private static DocIdSetIterator openIterator(Scorer scorer) {
+    private DocIdSetIterator openIterator(CachedSegment segment, Scorer scorer) {
         TwoPhaseIterator twoPhase = scorer.twoPhaseIterator();
-        return twoPhase == null ? scorer.iterator() : TwoPhaseIterator.asDocIdSetIterator(twoPhase);
+        if (twoPhase == null || hasConstantScore()) {
+            return twoPhase == null ? scorer.iterator() : TwoPhaseIterator.asDocIdSetIterator(twoPhase);
+        }
+        return TwoPhaseIterator.asDocIdSetIterator(new TwoPhaseIterator(twoPhase.approximation()) {
+            @Override
+            public boolean matches() throws IOException {
+                boolean matches = twoPhase.matches();
+                if (matches) {
+                    recordScore(segment, scorer.docID(), scorer.score());
+                }
+                return matches;
+            }
+
+            @Override
+            public float matchCost() {
+                return twoPhase.matchCost();
+            }
+        });
+    }
+
+    private void recordScore(CachedSegment segment, int docId, float score) {
+        if (recentKeys.length == 0) {
+            recentScores = new float[RECENT_SCORE_COUNT];
+            recentKeys = new long[RECENT_SCORE_COUNT];
+        }
+        recentKeys[selectSlot(docId)] = encodeKey(segment, docId);
+        recentScores[selectSlot(docId)] = score;
+    }
+
+    private static int selectSlot(int docId) {
+        return docId % RECENT_SCORE_COUNT;
+    }
+
+    private static long encodeKey(CachedSegment segment, int docId) {
+        return ((segment.getIndex() + 1L) << Integer.SIZE) | docId;
     }
 
     private @Nullable ScorerSupplier openSupplier(CachedSegment segment) throws IOException {

@@ -13,6 +13,7 @@ public abstract class Matcher {
     /** The cost of a matcher that should only test what all others have left. */
     static final long VERIFICATION_COST = 1L << 40;
 
+    static final long COLUMN_TEST_COST = VERIFICATION_COST / 2;
     static final long SCORE_TEST_COST = VERIFICATION_COST + 1;
 
     final Workspace workspace;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
@@ -26,6 +27,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +91,11 @@ public final class QueryPlanner {
             case MultiPhraseQuery phrase -> {
                 List<Plan> positions = new ArrayList<>();
                 for (Term[] terms : phrase.getTermArrays()) {
-                    positions.add(createDisjunction(compileTerms(List.of(terms), Scoring.NONE), 1, false));
+                    positions.add(new TermSetPlan(
+                            new TermInSetQuery(
+                                    terms[0].field(),
+                                    Stream.of(terms).map(Term::bytes).toList()),
+                            0));
                 }
                 yield createLucenePlan(query, positions, scoring);
             }
@@ -209,13 +215,11 @@ public final class QueryPlanner {
     private Plan createLucenePlan(Query query, List<Plan> preconditions, Scoring scoring) {
         return scoring.needed()
                 ? new LucenePlan(
-                        () -> searcher.createInterruptibleWeight(query, ScoreMode.COMPLETE, scoring.boost()),
+                        () -> searcher.createCachedWeight(query, ScoreMode.COMPLETE, scoring.boost()),
                         preconditions,
                         Float.NaN)
                 : new LucenePlan(
-                        () -> searcher.createInterruptibleWeight(query, ScoreMode.COMPLETE_NO_SCORES, 1),
-                        preconditions,
-                        0);
+                        () -> searcher.createCachedWeight(query, ScoreMode.COMPLETE_NO_SCORES, 1), preconditions, 0);
     }
 
     /** Lucene rewrites such a query to a wrapper whose class is not public. Returns null for any other query. */

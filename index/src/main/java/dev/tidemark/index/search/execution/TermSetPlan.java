@@ -2,6 +2,7 @@ package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.search.cache.CachedPostings;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.CachedTermsEnum;
 import dev.tidemark.index.search.cache.PostingList;
 import dev.tidemark.index.search.cache.TermKey;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermState;
@@ -16,10 +18,13 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefIterator;
 import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class TermSetPlan extends Plan {
     private static final int MAX_SEPARATE_TERM_COUNT = 16;
     private static final int MAX_LOOKUP_COUNT = 4096;
-    private static final int TERMS_PER_DEADLINE_CHECK = 32;
 
     private final MultiTermQuery query;
 
@@ -75,7 +79,7 @@ final class TermSetPlan extends Plan {
     }
 
     private void findTerms(CachedSegment segment) throws IOException {
-        workspace.checkDeadline();
+        workspace.maybeCheckDeadline();
         clauses.clear();
         DocSetMatcher.Builder rareTerms = new DocSetMatcher.Builder(workspace, segment.getMaxDoc());
         CachedPostings field = segment.findPostings(query.getField());
@@ -83,14 +87,12 @@ final class TermSetPlan extends Plan {
             CachedPostings[] fields = new CachedPostings[keys.length];
             Arrays.fill(fields, field);
             for (PostingList postings : CachedPostings.findTerms(fields, keys)) {
-                if (postings != null && isSeparate(postings.getDocFreq(), segment)) {
-                    clauses.add(() -> new TermMatcher(workspace, postings, 0));
-                } else if (postings != null) {
-                    rareTerms.addPostings(postings);
+                if (postings != null) {
+                    addCachedTerm(segment, postings, rareTerms);
                 }
             }
-        } else {
-            findLuceneTerms(segment, field, rareTerms);
+        } else if (field == null || !tryFindCachedRange(segment, field, rareTerms)) {
+            findLuceneTerms(segment, rareTerms);
         }
         Matcher rareMatcher = rareTerms.buildMatcher();
         if (rareMatcher != null) {
@@ -98,8 +100,38 @@ final class TermSetPlan extends Plan {
         }
     }
 
-    private void findLuceneTerms(CachedSegment segment, @Nullable CachedPostings field, DocSetMatcher.Builder rareTerms)
+    private boolean tryFindCachedRange(CachedSegment segment, CachedPostings field, DocSetMatcher.Builder rareTerms)
             throws IOException {
+        BytesRef first;
+        Predicate<BytesRef> precedesEnd;
+        if (query instanceof PrefixQuery prefix) {
+            first = prefix.getPrefix().bytes();
+            precedesEnd = term -> StringHelper.startsWith(term, first);
+        } else if (query instanceof TermRangeQuery range && (range.includesLower() || range.getLowerTerm() == null)) {
+            first = Objects.requireNonNullElseGet(range.getLowerTerm(), BytesRef::new);
+            precedesEnd = term -> range.getUpperTerm() == null
+                    || term.compareTo(range.getUpperTerm()) < (range.includesUpper() ? 1 : 0);
+        } else {
+            return false;
+        }
+        CachedTermsEnum position = new CachedTermsEnum(field, Terms.getTerms(segment.getReader(), query.getField()));
+        BytesRef term = position.seekCeil(first) == TermsEnum.SeekStatus.END ? null : position.term();
+        for (; term != null && precedesEnd.test(term); term = position.next()) {
+            addCachedTerm(segment, position.openList(), rareTerms);
+        }
+        return true;
+    }
+
+    private void addCachedTerm(CachedSegment segment, PostingList postings, DocSetMatcher.Builder rareTerms) {
+        workspace.maybeCheckDeadline();
+        if (isSeparate(postings.getDocFreq(), segment)) {
+            clauses.add(() -> new TermMatcher(workspace, postings, 0));
+        } else {
+            rareTerms.addPostings(postings);
+        }
+    }
+
+    private void findLuceneTerms(CachedSegment segment, DocSetMatcher.Builder rareTerms) throws IOException {
         Terms dictionary = segment.getReader().terms(query.getField());
         if (dictionary == null) {
             return;
@@ -107,18 +139,13 @@ final class TermSetPlan extends Plan {
         TermsEnum position = terms.isEmpty() ? query.getTermsEnum(dictionary) : dictionary.iterator();
         PostingsEnum reused = null;
         for (int i = 0; terms.isEmpty() ? position.next() != null : i < terms.size(); i++) {
-            if (i % TERMS_PER_DEADLINE_CHECK == 0) {
-                workspace.checkDeadline();
-            }
+            workspace.maybeCheckDeadline();
             if (!terms.isEmpty() && !position.seekExact(terms.get(i))) {
                 continue;
             }
             if (!isSeparate(position.docFreq(), segment)) {
                 reused = position.postings(reused, PostingsEnum.NONE);
                 rareTerms.addIterator(reused);
-            } else if (field != null) {
-                PostingList postings = Objects.requireNonNull(field.findTerm(new TermKey(position.term())));
-                clauses.add(() -> new TermMatcher(workspace, postings, 0));
             } else {
                 addLuceneClause(
                         dictionary, BytesRef.deepCopyOf(position.term()), position.termState(), position.docFreq());

@@ -11,11 +11,20 @@ final class WindowBitSet {
     private final long[] usedWords = new long[MAX_WIDTH >> 12];
 
     void addDocuments(int[] docIds, int count, int windowStart) {
+        int group = 0;
+        long used = 0;
         for (int i = 0; i < count; i++) {
             int bit = docIds[i] - windowStart;
             words[bit >> 6] |= 1L << bit;
-            usedWords[bit >> 12] |= 1L << (bit >> 6);
+            // Updating the same element in memory would make each iteration wait for the previous one.
+            if (bit >> 12 != group) {
+                usedWords[group] |= used;
+                group = bit >> 12;
+                used = 0;
+            }
+            used |= 1L << (bit >> 6);
         }
+        usedWords[group] |= used;
     }
 
     /** Moves the documents to {@code docIds}, ascending, and returns their number. */
@@ -28,10 +37,16 @@ final class WindowBitSet {
                 int index = (group << 6) + Long.numberOfTrailingZeros(used);
                 long word = words[index];
                 words[index] = 0;
-                do {
-                    docIds[count++] = windowStart + (index << 6) + Long.numberOfTrailingZeros(word);
+                // The lowest and the highest bit need no branch, and most words have no others.
+                int firstDocId = windowStart + (index << 6);
+                int lastIndex = count + Long.bitCount(word) - 1;
+                docIds[count] = firstDocId + Long.numberOfTrailingZeros(word);
+                docIds[lastIndex] = firstDocId + Long.SIZE - 1 - Long.numberOfLeadingZeros(word);
+                while (++count < lastIndex) {
                     word &= word - 1;
-                } while (word != 0);
+                    docIds[count] = firstDocId + Long.numberOfTrailingZeros(word);
+                }
+                count = lastIndex + 1;
             }
         }
         return count;

@@ -1,12 +1,12 @@
 package dev.tidemark.index.search.query;
 
+import dev.tidemark.index.search.cache.LiveSearcher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 
@@ -23,7 +23,7 @@ record CrossFieldTerms(List<Term> terms, List<Float> boosts, float tieBreaker)
     }
 
     @Override
-    public Query expandQuery(IndexSearcher searcher) throws IOException {
+    public Query expandQuery(LiveSearcher searcher) throws IOException {
         List<TermWeights> presentTerms = new ArrayList<>();
         TreeSet<Long> frequencies = new TreeSet<>();
         long smallestTokenCount = Long.MAX_VALUE;

@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.index.search.cache.LiveSearcher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,6 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.FuzzyQuery;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.UnicodeUtil;
@@ -74,11 +74,11 @@ record Fuzziness(int oneEditLength, int twoEditLength, int prefixLength, int max
         }
 
         @Override
-        public Query expandQuery(IndexSearcher searcher) throws IOException {
+        public Query expandQuery(LiveSearcher searcher) throws IOException {
             List<TermWeights> expansions = new ArrayList<>();
             long highestFrequency = 0;
             for (TermExpansions.SimilarTerm similar : TermExpansions.listSimilarTerms(
-                    searcher.getIndexReader(), term, editCount, options.prefixLength(), options.transpositions())) {
+                    searcher, term, editCount, options.prefixLength(), options.transpositions())) {
                 TermWeights expansion =
                         TermWeights.readWeights(searcher, similar.term(), Math.max(0, similar.similarity()));
                 if (expansion != null) {

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.query;
 
+import dev.tidemark.index.search.cache.LiveSearcher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,6 @@ import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.FuzzyQuery;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
@@ -130,15 +130,13 @@ record Phrase(List<List<BytesRef>> terms, List<Integer> positions) {
         }
 
         @Override
-        public Query expandQuery(IndexSearcher searcher) throws IOException {
+        public Query expandQuery(LiveSearcher searcher) throws IOException {
             List<Phrase> completedPhrases = new ArrayList<>();
             for (Phrase phrase : phrases) {
                 Set<BytesRef> completions = new TreeSet<>();
                 for (BytesRef prefix : phrase.terms().getLast()) {
                     TermExpansions.listCompletions(
-                                    searcher.getIndexReader(),
-                                    new Term(fieldName, prefix),
-                                    maxExpansions - completions.size())
+                                    searcher, new Term(fieldName, prefix), maxExpansions - completions.size())
                             .forEach(term -> completions.add(term.bytes()));
                 }
                 if (!completions.isEmpty()) {

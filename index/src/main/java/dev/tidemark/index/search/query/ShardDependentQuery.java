@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.query;
 
+import dev.tidemark.index.search.cache.LiveSearcher;
 import java.io.IOException;
 import java.util.stream.Stream;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -14,7 +15,7 @@ public final class ShardDependentQuery extends Query {
 
     /** Implemented by records, which supply the query's equality. */
     interface Expansion {
-        Query expandQuery(IndexSearcher searcher) throws IOException;
+        Query expandQuery(LiveSearcher searcher) throws IOException;
 
         /** Returns queries that together match whatever an expansion could, for highlighting. */
         Stream<Query> streamUnexpandedQueries();
@@ -52,7 +53,7 @@ public final class ShardDependentQuery extends Query {
 
     @Override
     public Query rewrite(IndexSearcher searcher) throws IOException {
-        return expansion.expandQuery(searcher);
+        return expansion.expandQuery((LiveSearcher) searcher);
     }
 
     @Override

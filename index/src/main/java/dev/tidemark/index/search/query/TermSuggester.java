@@ -6,6 +6,7 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.TextMapping;
+import dev.tidemark.index.search.cache.LiveSearcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -20,7 +21,6 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.TermQuery;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -137,7 +137,7 @@ public final class TermSuggester {
     }
 
     /** Writes one shard's document count, and for each token the similar terms, itself included, with their statistics. */
-    public void writeCandidates(IndexSearcher searcher, Runnable deadlineCheck, JsonGenerator generator)
+    public void writeCandidates(LiveSearcher searcher, Runnable deadlineCheck, JsonGenerator generator)
             throws IOException {
         generator
                 .writeStartObject()
@@ -154,10 +154,10 @@ public final class TermSuggester {
         generator.writeEndArray().writeEndObject();
     }
 
-    private void writeSimilarTerms(IndexSearcher searcher, Term term, JsonGenerator generator) throws IOException {
+    private void writeSimilarTerms(LiveSearcher searcher, Term term, JsonGenerator generator) throws IOException {
         int remainingCount = 1 + size * CANDIDATES_PER_OPTION;
         for (TermExpansions.SimilarTerm similar :
-                TermExpansions.listSimilarTerms(searcher.getIndexReader(), term, maxEdits, prefixLength, true)) {
+                TermExpansions.listSimilarTerms(searcher, term, maxEdits, prefixLength, true)) {
             if (remainingCount == 0 || similar.similarity() < MIN_SIMILARITY) {
                 return;
             }

@@ -186,6 +186,24 @@ public final class HitSelector {
             return competitive;
         }
 
+        /** Returns a doc id from which no document is competitive. */
+        public int findCompetitiveEnd() throws IOException {
+            if (!bestFirst || keyIsScore || !keyed || threshold == Long.MIN_VALUE) {
+                return segment.getMaxDoc();
+            }
+            if (getValues() instanceof SortColumn.ColumnReader reader) {
+                return encodeKey(reader.readLong(0)) < threshold
+                        ? 0
+                        : reader.column().findEndAfter(encodeKey(threshold));
+            }
+            return segment.getMaxDoc();
+        }
+
+        /** Returns whether the segment ends with its first match that is not competitive. */
+        public boolean isBestFirst() {
+            return bestFirst;
+        }
+
         public boolean prefersSmallBatch() {
             return bestFirst || threshold == Long.MIN_VALUE;
         }

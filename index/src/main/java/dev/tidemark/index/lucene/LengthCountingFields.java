@@ -1,0 +1,88 @@
+package dev.tidemark.index.lucene;
+
+import dev.tidemark.index.search.cache.FieldLengthFile;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.Fields;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SegmentWriteState;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts each document's tokens in the text fields while the postings writer reads them, which it does once, and one
+ * field after another.
+ */
+final class LengthCountingFields extends FilterLeafReader.FilterFields {
+    /** A field with fewer postings per document is counted faster than its lengths would be read. */
+    private static final double MIN_POSTINGS_PER_DOCUMENT = 0.1;
+
+    private final SegmentWriteState state;
+    private final FieldLengthFile file;
+    private final int[] lengths;
+    private String fieldName = "";
+    private long postingCount;
+
+    LengthCountingFields(Fields fields, SegmentWriteState state, FieldLengthFile file) {
+        super(fields);
+        this.state = state;
+        this.file = file;
+        lengths = new int[state.segmentInfo.maxDoc()];
+    }
+
+    @Override
+    public @Nullable Terms terms(String nextFieldName) throws IOException {
+        finishField();
+        fieldName = nextFieldName;
+        Terms terms = in.terms(fieldName);
+        if (terms == null
+                || !(terms.hasFreqs() || state.fieldInfos.fieldInfo(fieldName).hasNorms())) {
+            return terms;
+        }
+        return new FilterLeafReader.FilterTerms(terms) {
+            @Override
+            public TermsEnum iterator() throws IOException {
+                return new CountingTermsEnum(in.iterator(), in.hasFreqs());
+            }
+        };
+    }
+
+    /** Must follow the last field. */
+    void finishField() throws IOException {
+        if (postingCount > MIN_POSTINGS_PER_DOCUMENT * lengths.length) {
+            file.writeField(fieldName, lengths);
+        }
+        if (postingCount > 0) {
+            Arrays.fill(lengths, 0);
+            postingCount = 0;
+        }
+    }
+
+    private final class CountingTermsEnum extends FilterLeafReader.FilterTermsEnum {
+        private final boolean hasFrequencies;
+        private @Nullable PostingsEnum postings;
+
+        CountingTermsEnum(TermsEnum terms, boolean hasFrequencies) {
+            super(terms);
+            this.hasFrequencies = hasFrequencies;
+        }
+
+        @Override
+        public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
+            postings = in.postings(postings, flags);
+            return new FilterLeafReader.FilterPostingsEnum(postings) {
+                @Override
+                public int nextDoc() throws IOException {
+                    int docId = in.nextDoc();
+                    if (docId != NO_MORE_DOCS) {
+                        lengths[docId] += hasFrequencies ? in.freq() : 1;
+                        postingCount++;
+                    }
+                    return docId;
+                }
+            };
+        }
+    }
+}
