@@ -28,6 +28,10 @@ final class CommitLagTracker {
             reached = target;
             target = newest;
         }
-        return reached != null && nowNanos - reached.receivedNanos() < maxLagNanos;
+        return reached != null && isRecent(reached, nowNanos);
+    }
+
+    boolean isRecent(LeaderCommit commit, long nowNanos) {
+        return nowNanos - commit.receivedNanos() < maxLagNanos;
     }
 }

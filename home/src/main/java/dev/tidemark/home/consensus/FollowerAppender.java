@@ -30,12 +30,25 @@ final class FollowerAppender extends GrpcLogAppender {
     private static final long COMMIT_NOTIFICATION_DELAY_NANOS =
             Duration.ofMillis(10).toNanos();
 
+    /**
+     * Ratis fills a request up to the size of the largest entry, and sends no heartbeat while one waits for the link. A
+     * follower with a backlog would then seem dead to its leader, and its leader to it (journal/log-catch-up.md).
+     */
+    private static final int MAX_REQUEST_BYTES = 512 << 10;
+
+    private final AppendWindow window;
     private final Observer observer;
     private long sentCommitIndex = -1;
     private long sentEntriesNanos = System.nanoTime();
 
-    FollowerAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower, Observer observer) {
+    FollowerAppender(
+            RaftServer.Division server,
+            LeaderState state,
+            FollowerInfo follower,
+            AppendWindow window,
+            Observer observer) {
         super(server, state, follower);
+        this.window = window;
         this.observer = observer;
     }
 
@@ -56,7 +69,7 @@ final class FollowerAppender extends GrpcLogAppender {
 
     @Override
     public long getWaitTimeMs() {
-        return Math.min(super.getWaitTimeMs(), MAX_WAIT_MILLIS);
+        return window.isFull(System.nanoTime()) ? MAX_WAIT_MILLIS : Math.min(super.getWaitTimeMs(), MAX_WAIT_MILLIS);
     }
 
     /**
@@ -72,6 +85,7 @@ final class FollowerAppender extends GrpcLogAppender {
     /** Ratis never lowers a match index, so it would not repair a follower that returned with a shorter log. */
     @Override
     protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
+        window.startProbing();
         if (replyNextIndex <= getFollower().getMatchIndex()) {
             // This is the only setter that lowers the match index. It also disables Ratis's check of the next request.
             getFollower().setSnapshotIndex(replyNextIndex - 1);
@@ -95,9 +109,13 @@ final class FollowerAppender extends GrpcLogAppender {
     @Override
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
+        boolean windowFull = window.isFull(System.nanoTime());
+        if (windowFull && getHeartbeatWaitTimeMs() > 0) {
+            return null;
+        }
         AppendEntriesRequestProto request;
         try {
-            request = super.newAppendEntriesRequest(callId, heartbeat);
+            request = super.newAppendEntriesRequest(callId, heartbeat || windowFull);
         } catch (RaftLogIOException e) {
             // The read also fails when it races with a purge or with the appender's shutdown.
             if (isRunning() && getFollower().getNextIndex() >= getRaftLog().getStartIndex()) {
@@ -115,7 +133,32 @@ final class FollowerAppender extends GrpcLogAppender {
             sentCommitIndex = getRaftLog().getLastCommittedIndex();
             request = super.newAppendEntriesRequest(callId, true);
         }
-        return request == null || isConsecutive(request) ? request : null;
+        if (request == null || !isConsecutive(request)) {
+            return null;
+        }
+        if (request.getEntriesCount() > 0) {
+            window.recordRequest(callId, sentEntriesNanos);
+        }
+        return limitSize(request, window.isProbing() ? 0 : MAX_REQUEST_BYTES);
+    }
+
+    /** Keeps the first entry, and the following ones that fit in {@code maxBytes}. */
+    static AppendEntriesRequestProto limitSize(AppendEntriesRequestProto request, int maxBytes) {
+        long byteCount = 0;
+        for (int count = 0; count < request.getEntriesCount(); count++) {
+            byteCount += request.getEntries(count).getSerializedSize();
+            if (count > 0 && byteCount > maxBytes) {
+                // The follower must not commit an entry of its own that this request does not compare.
+                return request.toBuilder()
+                        .clearEntries()
+                        .addAllEntries(request.getEntriesList().subList(0, count))
+                        .setLeaderCommit(Math.min(
+                                request.getLeaderCommit(),
+                                request.getEntries(count - 1).getIndex()))
+                        .build();
+            }
+        }
+        return request;
     }
 
     /**

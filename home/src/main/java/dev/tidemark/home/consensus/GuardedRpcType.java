@@ -11,6 +11,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -57,7 +58,9 @@ public final class GuardedRpcType implements RpcType {
 
             @Override
             public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-                return new FollowerAppender(server, state, follower, hooks.appenderObserver());
+                AppendWindow window = new AppendWindow();
+                LeaderState observedState = createProxy(LeaderState.class, new ReplyHandler(state, window));
+                return new FollowerAppender(server, observedState, follower, window, hooks.appenderObserver());
             }
         };
     }
@@ -99,6 +102,22 @@ public final class GuardedRpcType implements RpcType {
                 default -> throw new UnsupportedOperationException(method.getName() + " is not served");
             }
             return forwardCall(server, method, arguments);
+        }
+    }
+
+    /** Ratis's appender passes each reply to the leader's state, and to no method that a subclass can override. */
+    private record ReplyHandler(LeaderState state, AppendWindow window) implements InvocationHandler {
+        @Override
+        public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments) throws Throwable {
+            if (arguments != null
+                    && arguments[arguments.length - 1] instanceof AppendEntriesReplyProto reply
+                    && !reply.getIsHearbeat()) {
+                window.recordReply(
+                        reply.getServerReply().getCallId(),
+                        reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS,
+                        System.nanoTime());
+            }
+            return forwardCall(state, method, arguments);
         }
     }
 

@@ -14,12 +14,20 @@ record LogRetention(long byteCount, long maxByteCount, long maxEntryCount) {
     /** A follower that is silent for longer no longer holds back the purge. */
     static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final long MAX_STARTUP_BYTES = 256 << 20;
+
     static LogRetention fromSettings(Settings settings) {
         long byteCount = settings.get(ConsensusSettings.RETENTION_BYTES);
         return new LogRetention(
                 byteCount,
                 Math.max(byteCount, settings.get(ConsensusSettings.MAX_RETENTION_BYTES)),
                 FixedPool.RAFT_INDEX.getBytes() / 200);
+    }
+
+    /** Returns the index through which a starting node purges, or -1. It must read the rest twice before it can vote. */
+    long findStartupPurgeIndex(List<LogSegmentFile> segments, long durableIndex) {
+        return LogSegmentFile.findPurgeIndex(
+                segments, durableIndex - 1, Math.min(byteCount, MAX_STARTUP_BYTES), maxEntryCount);
     }
 
     /**

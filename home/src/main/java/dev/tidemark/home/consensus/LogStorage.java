@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.function.ToLongFunction;
 import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
@@ -90,6 +91,18 @@ final class LogStorage {
 
     List<LogSegmentFile> listSegments(Group group) throws IOException {
         return LogSegmentFile.listSegments(getSegmentDirectory(group));
+    }
+
+    /** Deletes the segments through {@code lastIndex}, oldest first. No server may be running. */
+    void purgeSegments(Group group, ToLongFunction<List<LogSegmentFile>> lastIndex) throws IOException {
+        Files.createDirectories(getSegmentDirectory(group));
+        List<LogSegmentFile> segments = listSegments(group);
+        long purgeIndex = lastIndex.applyAsLong(segments);
+        for (LogSegmentFile segment : segments) {
+            if (segment.lastIndex() <= purgeIndex) {
+                Files.delete(segment.path());
+            }
+        }
     }
 
     /** Verifies the log, and leaves the files in a state from which Ratis continues {@code durablePosition}. */

@@ -82,6 +82,8 @@ final class RatisConfiguration {
 
     private static void configureLog(RaftProperties properties, long retentionBytes) {
         Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
+        // FollowerAppender shortens a large request, so reading further entries for it would be wasted.
+        Log.Appender.setBufferElementLimit(properties, 64);
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE.getSize() + 8));
         RaftServerConfigKeys.Write.setElementLimit(properties, MAX_PENDING_ENTRIES);
         // Ratis rounds each pending entry up to a mebibyte. LeaderTerm enforces the real limit.

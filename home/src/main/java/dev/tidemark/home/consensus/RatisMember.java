@@ -78,6 +78,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     private final Set<FollowerInfo> followers = ConcurrentHashMap.newKeySet();
     private volatile List<MemberId> appliedMembers;
     private volatile @Nullable String failure;
+    private volatile boolean campaignDeferred;
 
     /** Verifies the log and creates the server. The caller calls {@link #closeServer} even if the start fails. */
     RatisMember(
@@ -95,6 +96,10 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         this.checkpointFetcher = checkpointFetcher;
 
         LogPosition durablePosition = driver.getDurablePosition();
+        storage.purgeSegments(
+                group,
+                segments -> LogRetention.fromSettings(context.settings())
+                        .findStartupPurgeIndex(segments, durablePosition.index()));
         storage.prepareLog(group, durablePosition);
         Optional<LogEntryProto> configuration = storage.readConfiguration();
         boolean founding = configuration.isEmpty() && group.founders().contains(identity.id());
@@ -163,7 +168,9 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     void maybeCampaign() {
         connectionResetter.resetAfterSilence(context.endpoint()::isResponsive);
         voteConnections.maybeProbeMembers(context.endpoint()::isResponsive);
-        if (watchdog.pollCampaign(findLeader().orElse(null), guard.getContactNanos()) && getFloors() != null) {
+        if (!campaignDeferred
+                && watchdog.pollCampaign(findLeader().orElse(null), guard.getContactNanos())
+                && getFloors() != null) {
             LeaderWatchdog.startPreVote(division);
         }
     }
@@ -174,7 +181,10 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         long appliedIndex = driver.getAppliedPosition().index();
         LeaderCommit commit =
                 driver.getLeaderTerm() != null ? new LeaderCommit(appliedIndex, nowNanos) : guard.getLeaderCommit();
-        return commit != null && lagTracker.pollCurrent(commit, appliedIndex, nowNanos);
+        boolean current = commit != null && lagTracker.pollCurrent(commit, appliedIndex, nowNanos);
+        // A new leader takes no write before it has applied its backlog, so a current member gets the first elections.
+        campaignDeferred = commit != null && !current && lagTracker.isRecent(commit, nowNanos);
+        return current;
     }
 
     long getTerm() {
@@ -330,7 +340,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .filter(name -> !name.equals(context.node().name())
                         && !context.endpoint().isResponsive(name))
                 .toList();
-        return silentNodes.contains(node) && 2 * silentNodes.size() < logNodes.size();
+        return campaignDeferred || (silentNodes.contains(node) && 2 * silentNodes.size() < logNodes.size());
     }
 
     private Stream<FollowerInfo> listActiveFollowers(Duration timeout) {

@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
@@ -21,5 +22,20 @@ class FollowerAppenderTest {
         }
 
         assertThat(FollowerAppender.isConsecutive(request.build())).isEqualTo(expectedConsecutive);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, 6", "8, 2, 7", "100, 3, 8"})
+    void commitsNoEntryThatAShortenedRequestOmits(int maxBytes, int expectedCount, long expectedCommitIndex) {
+        AppendEntriesRequestProto.Builder request =
+                AppendEntriesRequestProto.newBuilder().setLeaderCommit(8);
+        LongStream.rangeClosed(6, 8)
+                .forEach(index ->
+                        request.addEntries(LogEntryProto.newBuilder().setTerm(1).setIndex(index)));
+
+        AppendEntriesRequestProto limited = FollowerAppender.limitSize(request.build(), maxBytes);
+
+        assertThat(limited.getEntriesCount()).isEqualTo(expectedCount);
+        assertThat(limited.getLeaderCommit()).isEqualTo(expectedCommitIndex);
     }
 }

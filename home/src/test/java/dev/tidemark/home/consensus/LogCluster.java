@@ -279,7 +279,7 @@ final class LogCluster implements AutoCloseable {
         return source.equals(destination) || !(isolatedNodes.contains(source) || isolatedNodes.contains(destination));
     }
 
-    private RaftPortProxy getProxy(String name) {
+    RaftPortProxy getProxy(String name) {
         return Objects.requireNonNull(proxies.get(name));
     }
 

@@ -8,7 +8,9 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,7 +25,9 @@ final class RaftPortProxy implements Closeable {
     private final Predicate<String> isDead;
     private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
     private final Set<Socket> stalledClients = ConcurrentHashMap.newKeySet();
+    private final AtomicLong byteCount = new AtomicLong();
     private volatile int targetPort;
+    private volatile long nanosPerByte;
 
     RaftPortProxy(Predicate<String> isBlocked, Predicate<String> isDead) throws IOException {
         this.isBlocked = isBlocked;
@@ -43,6 +47,15 @@ final class RaftPortProxy implements Closeable {
     /** Makes the open connections lose every further byte, like TCP connections in a long retransmission backoff. */
     void stallConnections() {
         stalledClients.addAll(clients);
+    }
+
+    /** Limits each connection to about {@code bytesPerSecond}. */
+    void limitRate(long bytesPerSecond) {
+        nanosPerByte = 1_000_000_000 / bytesPerSecond;
+    }
+
+    long getByteCount() {
+        return byteCount.get();
     }
 
     boolean isRefusing() {
@@ -93,6 +106,8 @@ final class RaftPortProxy implements Closeable {
                     }
                     Thread.sleep(10);
                 }
+                byteCount.addAndGet(length);
+                LockSupport.parkNanos(length * nanosPerByte);
                 if (!stalledClients.contains(source)) {
                     destination.getOutputStream().write(buffer, 0, length);
                 }

@@ -1,0 +1,44 @@
+package dev.tidemark.home.consensus;
+
+import java.time.Duration;
+
+/**
+ * Decides whether a leader may send further entries to one follower. After a rejection it awaits every outstanding
+ * reply, and then sends one entry at a time until the follower accepts one. Ratis instead rewinds at each rejection and
+ * keeps its pipeline full. The follower rejects the resent entries because it has committed them, and that repeats for
+ * as long as there is a backlog (journal/log-catch-up.md). Thread-safe.
+ */
+final class AppendWindow {
+    /** A broken connection loses its replies. */
+    private static final Duration REPLY_TIMEOUT = Duration.ofMillis(500);
+
+    private boolean probing = true;
+    private long sentCallId = -1;
+    private long answeredCallId = -1;
+    private long lastActivityNanos;
+
+    synchronized boolean isProbing() {
+        return probing;
+    }
+
+    synchronized boolean isFull(long nowNanos) {
+        return probing && answeredCallId < sentCallId && nowNanos - lastActivityNanos < REPLY_TIMEOUT.toNanos();
+    }
+
+    synchronized void startProbing() {
+        probing = true;
+    }
+
+    /** Records a request that has entries. */
+    synchronized void recordRequest(long callId, long nowNanos) {
+        sentCallId = callId;
+        lastActivityNanos = nowNanos;
+    }
+
+    /** Records the reply to a request that had entries. */
+    synchronized void recordReply(long callId, boolean accepted, long nowNanos) {
+        answeredCallId = Math.max(answeredCallId, callId);
+        lastActivityNanos = nowNanos;
+        probing &= !(accepted && callId == sentCallId);
+    }
+}

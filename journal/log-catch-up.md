@@ -1,0 +1,53 @@
+# The catch-up of a log node
+
+2027-01-08. **Decision:** after a rejection the leader probes with one entry at a time, and no request exceeds 512 KiB. A member
+with a backlog to apply lets a current one win the election. A starting node keeps only 256 MiB of the log that its store includes.
+
+## Problem
+
+On separate machines at 30,000 writes/s, a log node needed 30 s or more to catch up after 17 s away, and writes stopped for 7 s
+if the leader failed meanwhile ([fault-campaign.md](fault-campaign.md)). It received 310 to 540 entries/s there, and 2,500 on
+one machine, which [failover.md](failover.md) left unexplained.
+
+## The backlog was sent almost four times
+
+Loopback hides it. `LogCatchUpTest` puts a proxy of 25 MB/s before a follower that lacks 75 MB, and counts the bytes. One run of each
+version, on a loaded machine, so the bytes are the evidence and the times only a hint:
+
+| version | bytes sent | time | elections | with the leader killed |
+| --- | --- | --- | --- | --- |
+| d27396d | 283 MB | 28.8 s | 4 | 200 MB, 11.1 s |
+| Requests of at most 512 KiB | 278 MB | 15.3 s | 2 | 75 MB, 4.7 s |
+| And probing after a rejection | 76 MB | 4.7 s | 0 | 76 MB, 7.2 s |
+
+There were two causes.
+
+- **A loop of rejections.** The first requests to a restarted follower are rejected, because the leader's next index is too high. Ratis
+  rewinds at *each* of those replies, so it sends the same entries several times. The follower commits the first copy, and rejects the
+  others *because* it has committed them. Each of these rejections rewinds again. With eight requests in flight, the loop lasts as long
+  as the backlog. `AppendWindow` awaits the outstanding replies, and opens the pipeline only after one entry has been accepted.
+- **Requests of 16 MiB.** Ratis has one limit for the largest entry and for a request, and its sender blocks, heartbeats included, until the
+  link takes the next request. At 25 MB/s that is longer than the election timeout.
+
+The first guess was that the request size explained everything; the second row shows that it did not. Acknowledging committed duplicates at the follower
+would also end the loop, but changes what an acknowledgement proves. The probe touches no safety rule.
+
+## Where the rest of the time goes
+
+`log-catch-up.py` kills a follower for 20 s at 30,000 writes/s, half of them documents of 900 bytes, and starts it on four cores of its own.
+Before these changes, two runs:
+
+| phase | ends after | cause |
+| --- | --- | --- |
+| The JVM loads its first class | 5.6 s (one run) | `AlwaysPreTouch` of 4 GB, at 22 CPU seconds on this virtual machine |
+| The roles have started | 8.2, 9.1 s | 7,000 classes |
+| The member may vote | 12.8, 13.1 s | Ratis's classes, and two passes over up to 1 GB of retained log |
+| It holds the whole log | 17.9, 20.5 s | From here on it can stand in for a failed member. |
+| It has applied the log | 38.0, 40.3 s | 25 CPU seconds of encoding, 18 in the one RocksDB writer, and 19 of JIT compilation |
+
+A follower that holds the log but has not applied it is a good voter and a bad leader, so it now refrains from campaigning for three
+election timeouts. With the leader killed at that moment, writes stopped for 0.8 s, as in any failover.
+
+**The target of being current 5 s after the start is missed.** The outage and the start-up leave about 900,000 writes, and the store's
+last flush up to as many again. One writer thread applies about 150,000 a second. Flushing every few seconds would remove the second
+part, but multiplies the level-0 files at all times, to shorten a phase in which the node already protects writes. It was not built.
