@@ -152,7 +152,9 @@ public final class Subscriber implements AutoCloseable {
 
     private void handleFrame(Address sender, Frame frame) {
         Source known = sources.get(sender);
-        if (known != null && !context.isInRegion(sender.node())) {
+        InboundStream receiver = streams.get(frame.subscriptionId());
+        // A source that no longer receives anything also misses the end of a subscription, and keeps sending.
+        if (known != null && receiver != null && !receiver.isClosed() && !context.isInRegion(sender.node())) {
             long streamedSeqNo = Math.max(known.streamedSeqNo(), frame.batch().lastSeqNo());
             sources.put(
                     sender,

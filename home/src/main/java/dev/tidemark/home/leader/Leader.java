@@ -110,7 +110,14 @@ final class Leader {
         }
         regions.addReport(status);
         // The positions of another history say nothing about this one.
-        if (status.link().historyMismatch() || status.link().receivedSeqNo() > proposer.getAppendedSeqNo()) {
+        if (status.link().needsReseed() || status.link().receivedSeqNo() > proposer.getAppendedSeqNo()) {
+            return;
+        }
+        CatalogEditor editor = catalogService.createEditor();
+        // The read point passes a re-seed only once the new shards are built, which may need a move off a lost node.
+        if (status.link().reseeding()) {
+            planChange(region, () -> membership.evaluateReport(status, editor))
+                    .ifPresent(next -> catalogService.changeCatalog(_ -> next));
             return;
         }
         flowControl.updateRegion(
@@ -118,7 +125,6 @@ final class Leader {
                 regions.getReceivedSeqNo(region),
                 regions.getAppliedSeqNo(region, catalog),
                 regions.getSecondCopySeqNo(region, catalog));
-        CatalogEditor editor = catalogService.createEditor();
         planChange(region, () -> rebuilds.evaluateReport(status, editor))
                 .or(() -> planChange(region, () -> membership.evaluateReport(status, editor)))
                 .ifPresent(next -> catalogService.changeCatalog(_ -> next));

@@ -70,7 +70,11 @@ final class DiskFaults {
 
     /** Allows no further loss of a register in {@code region}, if none is pending. A replacement counts as one. */
     boolean tryReserveRegion(String region) {
-        return listPendingLosses(region, "").isEmpty() && reservedRegions.add(region);
+        return areRegistersRecovered(region) && reservedRegions.add(region);
+    }
+
+    boolean areRegistersRecovered(String region) {
+        return listPendingLosses(region, "").isEmpty();
     }
 
     private List<RegisterLoss> listPendingLosses(String region, String excludedNode) {

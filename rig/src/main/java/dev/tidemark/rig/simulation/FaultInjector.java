@@ -1,5 +1,7 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.core.config.NodeSpec;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.transport.simulation.SimulatedNetwork.MessageFaults;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +24,6 @@ final class FaultInjector {
     private final DiskFaults diskFaults;
     private final List<Runnable> undoActions = new ArrayList<>();
     private boolean isolatedPowerLossInjected;
-    private boolean relayReplaced;
 
     FaultInjector(SimulatedCluster cluster, Workload workload) {
         this.cluster = cluster;
@@ -41,9 +42,18 @@ final class FaultInjector {
             cluster.getSimulation().runFor(Duration.ofNanos(drawNanos(MAX_FAULT_GAP_MS)));
         }
         endFaults();
-        // A replacement counts as a fault until it has finished.
-        if (random.nextBoolean() && !relayReplaced) {
-            new LastingFault(cluster, workload, partitions).awaitProgress();
+        if (random.nextBoolean()) {
+            new PersistentFault(cluster, workload, partitions).awaitProgress();
+        } else if (random.nextInt(3) > 0) {
+            String region = cluster.getScenario()
+                    .findSpareRegion()
+                    .orElseGet(() -> selectNode().getSpec().region());
+            // A replacement without the leaving relay counts as the loss of a register.
+            if (!cluster.waitUntil(() -> diskFaults.areRegistersRecovered(region), Convergence.TIMEOUT)) {
+                throw new AssertionError(
+                        "progress: a relay of region " + region + " has not recovered" + cluster.describeState());
+            }
+            new NodeLoss(cluster, workload, region).loseAndReplaceNodes();
         }
     }
 
@@ -74,6 +84,8 @@ final class FaultInjector {
             case ABORTED_REBUILD -> abortRebuild(beginRebuild("auto"));
             case REPLICA_COUNT_CHANGE -> workload.setReplicaCount(workload.selectIndexName(), random.nextInt(3));
             case RELAY_REPLACEMENT -> replaceRelay();
+            case INDEX_NODE_DRAIN -> drainUnlessRelay(node.getSpec());
+            case RESEED -> workload.reseedRegions();
             case INDEX_RECREATION -> recreateIndex(Scenario.selectElement(random, Workload.INDEX_NAMES));
         }
         for (SimulatedNode member : region) {
@@ -130,13 +142,16 @@ final class FaultInjector {
     }
 
     private void replaceRelay() {
-        for (SimulatedNode node : cluster.listNodes(Scenario.LEAF_REGION)) {
-            if (node.getSpec().name().equals(Scenario.LEAF_RELAY)
-                    && diskFaults.tryReserveRegion(Scenario.LEAF_REGION)) {
-                relayReplaced = true;
-                workload.drainNode(Scenario.selectElement(
-                        random, cluster.getScenario().topology().listVotingRelays(Scenario.LEAF_REGION)));
-            }
+        cluster.getScenario()
+                .findSpareRegion()
+                .filter(diskFaults::tryReserveRegion)
+                .map(cluster.getScenario().topology()::listVotingRelays)
+                .ifPresent(voters -> workload.drainNode(Scenario.selectElement(random, voters)));
+    }
+
+    private void drainUnlessRelay(NodeSpec node) {
+        if (!node.hasRole(Role.RELAY)) {
+            workload.drainNode(node.name());
         }
     }
 

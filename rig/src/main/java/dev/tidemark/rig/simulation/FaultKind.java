@@ -32,6 +32,10 @@ enum FaultKind {
     REPLICA_COUNT_CHANGE,
     /** Drains a voting relay, so that a leaf relay replaces it, in a scenario that has one. */
     RELAY_REPLACEMENT,
+    /** Drains a node that is no relay, in a scenario that has one. */
+    INDEX_NODE_DRAIN,
+    /** Gives every index a new generation, which each region must build at once. */
+    RESEED,
     /** Creates an index, or deletes it and soon creates it again. */
     INDEX_RECREATION
 }

@@ -1,32 +1,41 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.rig.simulation.LogNode.Append;
 import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The contract of the replicated log, in place of Raft: a leader commits while it reaches a majority, a successor
- * commits any prefix of its predecessor's appends, and a deposed leader learns of it late.
+ * commits any prefix of its predecessor's appends, and a deposed leader learns of it late. A drained node
+ * stays a member for some time.
  */
 final class LogGroup {
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_MISSED_HEARTBEAT_COUNT = 3;
+    private static final int MEAN_REMOVAL_HEARTBEAT_COUNT = 5;
 
     private final Simulation simulation;
     private final Consumer<LogEntry> commitListener;
+    private final Supplier<Topology> committedTopology;
     private final Map<String, LogNode> members = new TreeMap<>();
+    private final Set<String> formerMembers = new HashSet<>();
     private @Nullable LogNode leader;
     private long term;
     private int missedHeartbeatCount;
 
-    LogGroup(Simulation simulation, Consumer<LogEntry> commitListener) {
+    LogGroup(Simulation simulation, Consumer<LogEntry> commitListener, Supplier<Topology> committedTopology) {
+        this.committedTopology = committedTopology;
         this.simulation = simulation;
         this.commitListener = commitListener;
         simulation.schedule(0, this::sendHeartbeats);
@@ -34,7 +43,13 @@ final class LogGroup {
 
     /** Adds the process of a log node, in place of its previous one. */
     void addMember(LogNode member) {
-        members.put(member.getName(), member);
+        if (!hasLeftGroup(member.getName())) {
+            members.put(member.getName(), member);
+        }
+    }
+
+    boolean hasLeftGroup(String node) {
+        return formerMembers.contains(node);
     }
 
     long getTerm() {
@@ -87,9 +102,26 @@ final class LogGroup {
         } else if (reachesMajority(leader)) {
             missedHeartbeatCount = 0;
             commitAppends(leader);
+            maybeRemoveMember();
         } else if (++missedHeartbeatCount > MAX_MISSED_HEARTBEAT_COUNT) {
             deposeLeader();
         }
+    }
+
+    private void maybeRemoveMember() {
+        List<String> logNodes = committedTopology.get().listLogNodes();
+        members.keySet().stream()
+                .filter(node ->
+                        !logNodes.contains(node) && simulation.getRandom().nextInt(MEAN_REMOVAL_HEARTBEAT_COUNT) == 0)
+                .findFirst()
+                .ifPresent(node -> {
+                    if (findLeader().equals(Optional.of(node))) {
+                        deposeLeader();
+                    } else {
+                        members.remove(node);
+                        formerMembers.add(node);
+                    }
+                });
     }
 
     private boolean reachesMajority(LogNode member) {

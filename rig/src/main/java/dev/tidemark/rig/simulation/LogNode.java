@@ -155,6 +155,11 @@ final class LogNode implements ReplicatedLog, DocumentReader {
     }
 
     @Override
+    public boolean hasLeftGroup(String node) {
+        return group.hasLeftGroup(node);
+    }
+
+    @Override
     public void rejoinAsEmpty(String reason) {
         throw new IllegalStateException("the in-memory store cannot be corrupt: " + reason);
     }

@@ -10,20 +10,26 @@ final class NodeDisks {
     final FaultyDisk homeLog;
     final FaultyDisk relayLog;
     final FaultyDisk register;
+    final FaultyDisk topology;
     final MemoryNodeStorage replicas;
 
     /** The count of log entries that the document store has flushed. */
     int storedEntryCount;
 
     NodeDisks(MemoryNodeStorage replicas) {
-        this(new SimulatedDisk(), new SimulatedDisk(), new SimulatedDisk(), replicas);
+        this(new SimulatedDisk(), new SimulatedDisk(), new SimulatedDisk(), new SimulatedDisk(), replicas);
     }
 
     private NodeDisks(
-            SimulatedDisk homeLog, SimulatedDisk relayLog, SimulatedDisk register, MemoryNodeStorage replicas) {
+            SimulatedDisk homeLog,
+            SimulatedDisk relayLog,
+            SimulatedDisk register,
+            SimulatedDisk topology,
+            MemoryNodeStorage replicas) {
         this.homeLog = new FaultyDisk(homeLog);
         this.relayLog = new FaultyDisk(relayLog);
         this.register = new FaultyDisk(register);
+        this.topology = new FaultyDisk(topology);
         this.replicas = replicas;
     }
 
@@ -32,13 +38,14 @@ final class NodeDisks {
                 homeLog.getDelegate().copyAfterPowerLoss(random),
                 relayLog.getDelegate().copyAfterPowerLoss(random),
                 register.getDelegate().copyAfterPowerLoss(random),
+                topology.getDelegate().copyAfterPowerLoss(random),
                 replicas.copyCommits());
         copy.storedEntryCount = storedEntryCount;
         return copy;
     }
 
     void setFull(boolean full) {
-        List.of(homeLog, relayLog, register).forEach(disk -> disk.setFull(full));
+        List.of(homeLog, relayLog, register, topology).forEach(disk -> disk.setFull(full));
         replicas.setFull(full);
     }
 

@@ -7,6 +7,7 @@ import dev.tidemark.core.config.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -16,10 +17,7 @@ import java.util.random.RandomGenerator;
  * combinations of a few kinds are explored in depth.
  */
 record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds) {
-    static final String LEAF_REGION = "eu";
-    static final String LEAF_RELAY = "eu-leaf";
-
-    private static final List<String> REGIONS = List.of("home", LEAF_REGION, "ap");
+    private static final List<String> REGIONS = List.of("home", "eu", "ap");
     private static final int NODES_PER_ROLE = 3;
 
     static Scenario createFromSeed(long seed) {
@@ -28,9 +26,7 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
         for (String region : REGIONS.subList(0, random.nextInt(4) == 0 ? 3 : 2)) {
             addRegion(nodes, region, random.nextInt(3) == 0);
         }
-        if (random.nextInt(3) == 0) {
-            nodes.add(new NodeSpec(LEAF_RELAY, LEAF_REGION, List.of(Role.RELAY), "", 0, 0, 0, Map.of()));
-        }
+        addSpareNodes(nodes, random);
         Map<String, String> settings = new TreeMap<>();
         settings.put("timer_scale", selectElement(random, List.of("1", "2", "2", "2", "3")));
         settings.put("tick_interval", selectElement(random, List.of("100ms", "250ms")));
@@ -60,6 +56,25 @@ record Scenario(Topology topology, Settings settings, List<FaultKind> faultKinds
     @Override
     public String toString() {
         return topology.nodes().stream().map(NodeSpec::name).toList() + " " + settings.values() + " " + faultKinds;
+    }
+
+    /** Returns the region that has spare relays. */
+    Optional<String> findSpareRegion() {
+        return topology.listRegions().stream()
+                .filter(region -> topology.listNodes(region, Role.RELAY).size() > NODES_PER_ROLE)
+                .findFirst();
+    }
+
+    /** Adds up to two nodes to one region. They are leaf relays, or have every role. */
+    private static void addSpareNodes(List<NodeSpec> nodes, RandomGenerator random) {
+        String region = REGIONS.get(random.nextInt(3) == 0 ? 0 : 1);
+        List<Role> roles = region.equals(REGIONS.getFirst())
+                ? List.of(Role.values())
+                : selectElement(random, List.of(List.of(Role.RELAY), List.of(Role.RELAY, Role.INDEX, Role.GATEWAY)));
+        int count = selectElement(random, List.of(0, 0, 1, 1, 2));
+        for (int number = 1; number <= count; number++) {
+            nodes.add(new NodeSpec(region + "-spare-" + number, region, roles, "", 0, 0, 0, Map.of()));
+        }
     }
 
     /** With {@code separateRoles}, the index nodes and gateways fail independently of the relays. */

@@ -67,6 +67,10 @@ public record SeedRun(
                 () -> !cluster.getHistory().getState().catalog().indexes().isEmpty(), START_TIMEOUT)) {
             throw new AssertionError("convergence: the first index was not created" + cluster.describeState());
         }
+        Workload.INDEX_NAMES.stream()
+                .skip(1)
+                .filter(_ -> cluster.getRandom().nextInt(3) == 0)
+                .forEach(workload::createIndex);
         workload.startClients();
         cluster.getSimulation().runFor(Duration.ofMillis(cluster.getRandom().nextInt(3_000)));
         new FaultInjector(cluster, workload).injectFaults();

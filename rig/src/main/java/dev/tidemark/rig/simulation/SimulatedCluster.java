@@ -1,6 +1,7 @@
 package dev.tidemark.rig.simulation;
 
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
@@ -36,7 +37,8 @@ final class SimulatedCluster {
         checkers = new Checkers(
                 new Checker.Reference(simulation, scenario.topology(), history, new PublishedPoints()),
                 scenario.settings());
-        logGroup = new LogGroup(simulation, this::commitEntry);
+        logGroup =
+                new LogGroup(simulation, this::commitEntry, () -> getCatalog().topology());
         scenario.topology().nodes().forEach(spec -> nodes.add(new SimulatedNode(this, spec)));
     }
 
@@ -98,6 +100,12 @@ final class SimulatedCluster {
                 .toList();
     }
 
+    /** Stops {@code node} for good. */
+    void removeNode(SimulatedNode node) {
+        node.killProcess(node.getDisks());
+        nodes.remove(node);
+    }
+
     void startNodes() {
         for (SimulatedNode node : nodes) {
             // Processes that started together would run their timers in lockstep.
@@ -137,6 +145,12 @@ final class SimulatedCluster {
     /** Describes every relay and replica, for a failure message. */
     String describeState() {
         StringBuilder text = new StringBuilder("\n  home " + history.getState().tick());
+        text.append("\n  " + getCatalog().topology().nodeStates() + " "
+                + getCatalog().topology().votingSets());
+        for (IndexMetadata index : getCatalog().indexes()) {
+            text.append("\n  index " + index.id() + " " + index.activeGenerations());
+            index.generations().forEach(generation -> text.append(" " + generation.number() + generation.placement()));
+        }
         for (SimulatedNode node : nodes) {
             text.append("\n  " + node.getSpec().name() + " point "
                     + checkers.points().getPoint(node.getSpec().region()).seqNo());

@@ -6,11 +6,13 @@ import dev.tidemark.channel.relay.QueuedRelayObserver;
 import dev.tidemark.channel.relay.RelayRole;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.TopologyGossip;
 import dev.tidemark.transport.simulation.Simulation;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -76,11 +78,16 @@ final class SimulatedNode {
     }
 
     void startProcess() {
+        Membership membership = TopologyGossip.loadMembership(
+                disks.topology, cluster.getScenario().topology(), spec.name());
         for (Role role : spec.roles()) {
             RoleContext direct = cluster.getNetwork()
                     .startRole(spec.name(), role, cluster.getScenario().settings());
             RoleLoop loop = new RoleLoop(direct.loop(), direct.random(), () -> slowDisk ? SLOW_DISK_FACTOR : 1);
-            RoleContext context = wrapContext(direct, loop);
+            RoleContext context = wrapContext(direct, membership, loop);
+            if (role == TopologyGossip.getGossipRole(spec)) {
+                TopologyGossip.start(context, disks.topology);
+            }
             Executor diskExecutor = loop.createExecutor(6);
             switch (role) {
                 case LOG -> cluster.getLogGroup().addMember(new LogNode(context, cluster, disks, diskExecutor));
@@ -109,10 +116,10 @@ final class SimulatedNode {
                         cluster.getCheckers()));
     }
 
-    private RoleContext wrapContext(RoleContext context, RoleLoop loop) {
+    private RoleContext wrapContext(RoleContext context, Membership membership, RoleLoop loop) {
         return new RoleContext(
                 spec,
-                context.membership(),
+                membership,
                 context.settings(),
                 new ObservedEndpoint(context.endpoint(), cluster),
                 loop,

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.channel.uplink.RegionReport;
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.Tick;
@@ -15,6 +16,8 @@ import dev.tidemark.home.api.BeginRebuildRequest;
 import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.DeleteIndexRequest;
 import dev.tidemark.home.api.DrainNodeRequest;
+import dev.tidemark.home.api.GetNodesRequest;
+import dev.tidemark.home.api.RemoveNodeRequest;
 import dev.tidemark.home.api.ReseedRequest;
 import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import dev.tidemark.home.api.WriteOperation;
@@ -30,7 +33,7 @@ import java.util.random.RandomGenerator;
 /** The clients and the operator. They use random gateways, and ignore every failure. */
 final class Workload {
     static final String MAIN_INDEX = "listings";
-    static final List<String> INDEX_NAMES = List.of(MAIN_INDEX, "shops");
+    static final List<String> INDEX_NAMES = List.of(MAIN_INDEX, "shops", "reviews");
 
     private static final int ID_COUNT = 48;
     private static final int HOT_ID_COUNT = 6;
@@ -73,7 +76,7 @@ final class Workload {
     }
 
     String selectIndexName() {
-        return random.nextInt(4) == 0 ? INDEX_NAMES.getLast() : MAIN_INDEX;
+        return random.nextBoolean() ? Scenario.selectElement(random, INDEX_NAMES) : MAIN_INDEX;
     }
 
     void createIndex(String name) {
@@ -112,6 +115,17 @@ final class Workload {
 
     void drainNode(String node) {
         callHome(new DrainNodeRequest(node, true));
+    }
+
+    /** Asks home, and runs the cluster until the request has an outcome. */
+    boolean isSafeToStop(String node) {
+        return cluster.awaitResult(callHome(new GetNodesRequest())).stream()
+                .flatMap(list -> list.nodes().stream())
+                .anyMatch(status -> status.spec().name().equals(node) && status.state() == NodeState.DRAINED);
+    }
+
+    void removeNode(String node) {
+        callHome(new RemoveNodeRequest(node));
     }
 
     void abortRebuild(String name) {

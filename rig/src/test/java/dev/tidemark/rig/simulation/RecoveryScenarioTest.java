@@ -64,14 +64,30 @@ class RecoveryScenarioTest {
         startCluster(new SizedRegion(3, 1, 2, 2));
         createOtherIndex(1, 1);
 
-        waitUntil(() -> {
-            workload.reseedRegions();
-            return getCatalog().history().reseedSeqNo() > 0;
-        });
+        reseedRegions();
         cluster.getSimulation().runFor(Duration.ofSeconds(10));
 
         assertServesFreshReads(Workload.MAIN_INDEX);
         assertServesFreshReads(OTHER_INDEX);
+    }
+
+    @Test
+    void movesAShardOffADeadNodeDuringAReseed() {
+        startCluster(new SizedRegion(2, 1, 2, 1));
+        String holder = listHolders(Workload.MAIN_INDEX).getFirst();
+        killNode(holder);
+        reseedRegions();
+
+        workload.drainNode(holder);
+
+        assertServesFreshReads(Workload.MAIN_INDEX);
+    }
+
+    private void reseedRegions() {
+        waitUntil(() -> {
+            workload.reseedRegions();
+            return getCatalog().history().reseedSeqNo() > 0;
+        });
     }
 
     private void startCluster(SizedRegion region) {
