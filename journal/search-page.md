@@ -11,6 +11,7 @@ The rejected designs were not built.
 | `collapse` | A grouping collector, with group keys in the merge protocol. It cannot prune by the worst hit of the page, and would duplicate the sort code. | The gateway fetches twice the page, and repeats the search without the groups found. This is exact, and takes more rounds the more one group dominates. |
 | `top_hits`, `inner_hits` | A queue of hits in every bucket, which needs scores in the aggregation pass, also for buckets that are dropped | One ordinary search for each returned bucket |
 | `_delete_by_query` | Holding a snapshot | Pages in `_seq_no` order up to the first page's watermark: an unchanged document is in every later snapshot, and a changed one must not be deleted. |
+| Point in time | Holding the region's read point back, which would make every read stale. A registry at home, which a cut-off region cannot reach. | Each replica keeps its view, and the id names the watermark. Every search first asks the replicas which still hold it, so gateways keep no state. |
 | `cardinality` | An exact set, whose memory is unbounded. HyperLogLog++, which needs a second, exact representation and bias tables. | The 4,096 lowest hashes: one structure that is exact while it is not full, and whose merge does not depend on the order. It takes 32 KiB on the wire for a standard error of 1.6%, where HyperLogLog would take 4 KiB. |
 
 Wrong guesses, found by random requests against OpenSearch 3.5:
@@ -19,3 +20,6 @@ Wrong guesses, found by random requests against OpenSearch 3.5:
 - `date_histogram` rounds its bounds without `offset`. Where midnight repeats, as in Havana, the day starts at the first one.
 - The `boost` of `boosting` multiplies the result, unlike that of `function_score`.
 - Normalizing the prefix of a `simple_query_string` ran the whole filter chain, and failed with status 500 on a synonym.
+
+Scrolling was not planned, because elasticdump has a `--searchAfter` mode. In version 6.131.1 that mode sends a `pit`
+without an id, and with `--pit` a path that repeats the index name, so only its scroll mode can work.

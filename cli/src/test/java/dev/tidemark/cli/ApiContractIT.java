@@ -8,6 +8,8 @@ import dev.tidemark.rig.client.RestResponse;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -233,6 +235,57 @@ class ApiContractIT {
                         .required("state")
                         .asString()
                         .equals(state));
+    }
+
+    @Test
+    void readsAPointInTimeAfterADeleteByQuery() throws IOException {
+        sendRequest(200, "PUT /snapshot", MAPPINGS);
+        sendRequest(200, "PUT /snapshot/_alias/current", "");
+        sendRequest(
+                200,
+                "POST /current/_bulk?refresh",
+                IntStream.range(0, 2500)
+                        .mapToObj(i -> "{\"index\": {\"_id\": \"" + i + "\"}}\n{\"price\": " + i + "}\n")
+                        .collect(Collectors.joining()));
+        JsonNode point = fetchJson(200, "POST /current/_search/point_in_time?keep_alive=5m", "");
+        String search = "{\"pit\": {\"id\": " + point.get("pit_id") + "}}";
+        String query = "{\"query\": {\"range\": {\"price\": {\"gte\": 100}}}}";
+        JsonNode scroll = fetchJson(200, "POST /current/_search?scroll=5m&size=1000&sort=price:desc", query);
+        assertThat(fetchJson(200, "POST /current/_explain/100", query)
+                        .required("matched")
+                        .asBoolean())
+                .isTrue();
+
+        assertThat(fetchJson(200, "POST /current/_delete_by_query?refresh", query)
+                        .required("deleted")
+                        .asInt())
+                .isEqualTo(2400);
+
+        assertThat(sendRequest(200, "GET /_cat/indices/snap*?h=index,docs.count", "")
+                        .body())
+                .asString()
+                .isEqualTo("snapshot 100\n");
+        sendRequest(404, "POST /current/_explain/100", query);
+        for (int expectedPrice : List.of(1499, 499)) {
+            scroll = fetchJson(200, "POST /_search/scroll", "{\"scroll_id\": " + scroll.get("_scroll_id") + "}");
+            assertThat(scroll.requiredAt("/hits/hits/0/sort")).hasToString("[" + expectedPrice + "]");
+            assertThat(scroll.requiredAt("/hits/total/value").asInt()).isEqualTo(2400);
+        }
+        assertThat(fetchJson(200, "DELETE /_search/scroll", "{\"scroll_id\": " + scroll.get("_scroll_id") + "}")
+                        .required("num_freed")
+                        .asInt())
+                .isOne();
+        JsonNode page = fetchJson(200, "POST /_search", search);
+        assertThat(page.requiredAt("/hits/total/value").asInt()).isEqualTo(2500);
+        assertThat(page.requiredAt("/_replication/watermark")).isEqualTo(point.requiredAt("/_replication/watermark"));
+        assertError(400, "POST /_search?max_lag=1s", search, "[pit]");
+        sendRequest(200, "DELETE /_search/point_in_time", "{\"pit_id\": " + point.get("pit_id") + "}");
+        assertError(404, "POST /_search", search, "search_context_missing_exception");
+        assertThat(fetchJson(200, "POST /current/_analyze", "{\"text\": \"Oak\"}")
+                        .requiredAt("/tokens/0/token")
+                        .asString())
+                .isEqualTo("oak");
+        sendRequest(200, "DELETE /snapshot", "");
     }
 
     @Test

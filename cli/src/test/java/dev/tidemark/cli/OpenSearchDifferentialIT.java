@@ -107,6 +107,16 @@ class OpenSearchDifferentialIT {
                 batch = nextBatch;
                 report.writeFiles();
             }
+            ElasticdumpCopy.assertRoundTrip(
+                    new ElasticdumpCopy.Server(oracle, process.awaitAddress()),
+                    new ElasticdumpCopy.Server(
+                            tidemark,
+                            cluster.getProcesses()
+                                    .getEndpoints()
+                                    .getRegion(TestCluster.HOME)
+                                    .gateways()
+                                    .getFirst()),
+                    "single");
         } finally {
             report.writeFiles();
         }

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.apache.lucene.search.IndexSearcher;
 
 /** A view that owns one reference to {@code snapshot}. */
-record SnapshotView(ShardId shard, Layout layout, LuceneSnapshot snapshot) implements ShardView {
+public record SnapshotView(ShardId shard, Layout layout, LuceneSnapshot snapshot) implements ShardView {
     @Override
     public ShardId getShard() {
         return shard;

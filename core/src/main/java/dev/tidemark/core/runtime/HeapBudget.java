@@ -51,6 +51,7 @@ public record HeapBudget(long heapBytes, double scale) {
         RAFT_CACHE(Role.LOG, 16, Integer.MAX_VALUE),
         RAFT_INDEX(Role.LOG, 10, Integer.MAX_VALUE),
         REPLAY_CACHE(Role.RELAY, 32, 128),
+        POINTS_IN_TIME(Role.INDEX, 32, Integer.MAX_VALUE),
         TERM_KEYS(Role.INDEX, 64, Integer.MAX_VALUE),
         TERM_HASHES(Role.INDEX, 32, 2048),
         TERM_NUMBERINGS(Role.INDEX, 16, 2048);

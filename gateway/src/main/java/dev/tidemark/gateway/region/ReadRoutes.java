@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.region;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
@@ -11,9 +12,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that search and get documents. {@link ReadOperations} checks their parameters and bodies. */
 public final class ReadRoutes {
@@ -57,7 +61,47 @@ public final class ReadRoutes {
         routes.add(
                 Route.of("GET|POST /{index}/_explain/{id}", Access.READ, Route.CHECKED_BY_HANDLER, this::explainScore)
                         .withBody());
+        routes.add(Route.of(
+                "POST /{index}/_search/point_in_time",
+                Access.READ,
+                Route.CHECKED_BY_HANDLER,
+                request -> formatResponse(
+                        request,
+                        operations.openPointInTime(
+                                request.getIndexName(), selectParameters(request), protocol.parseDemand(request)))));
+        routes.add(Route.of(
+                        "DELETE /_search/point_in_time",
+                        Access.READ,
+                        Set.of(),
+                        request -> operations
+                                .closePointsInTime(request.parseBodyObject())
+                                .thenApply(body -> RestResponse.ofJson(200, body)))
+                .withBody());
+        for (String path : List.of(" /_search/scroll", " /_search/scroll/{scroll_id}")) {
+            routes.add(Route.of(
+                            "GET|POST" + path,
+                            Access.READ,
+                            Set.of("scroll", "scroll_id", "rest_total_hits_as_int"),
+                            request -> formatResponse(
+                                    request,
+                                    operations.continueScroll(parseScrollRequest(request), request::reserveMemory)))
+                    .withBody());
+            routes.add(Route.of(
+                            "DELETE" + path,
+                            Access.READ,
+                            Set.of("scroll_id"),
+                            request -> operations
+                                    .closeScrolls(parseScrollRequest(request))
+                                    .thenApply(body -> RestResponse.ofJson(200, body)))
+                    .withBody());
+        }
         return routes;
+    }
+
+    private static ObjectNode parseScrollRequest(RestRequest request) {
+        ObjectNode merged = Json.MAPPER.valueToTree(selectParameters(request));
+        Optional.ofNullable(request.findPathVariable("{scroll_id}")).ifPresent(id -> merged.put("scroll_id", id));
+        return merged.setAll(request.parseBodyObject());
     }
 
     private CompletableFuture<RestResponse> explainScore(RestRequest request) {

@@ -1,6 +1,8 @@
 package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.gateway.read.FreshnessDemand;
@@ -15,8 +17,10 @@ import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +29,8 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The read endpoints. Thread-safe and non-blocking. An error that occurs at a read point is a response; a malformed
@@ -60,11 +66,117 @@ public final class ReadOperations {
             byte[] body,
             FreshnessDemand demand,
             LongConsumer memoryReserver) {
-        return executeRead(
-                demand,
-                memoryReserver,
-                selectExecutor(body),
-                () -> createSearchRead(ReadRequests.parseSearch(indexName, parameters, body)));
+        return executeRead(demand, memoryReserver, selectExecutor(body), () -> {
+            ObjectNode json = ReadParameters.parseBody(body, 0, body.length);
+            if (parameters.containsKey("scroll")) {
+                return createFirstScrollRead(indexName, parameters, json);
+            }
+            JsonNode pit = json.remove("pit");
+            if (pit == null) {
+                return createSearchRead(ReadRequests.parseSearch(indexName, parameters, json, body));
+            }
+            if (indexName != null || !demand.equals(FreshnessDemand.NONE)) {
+                throw ApiException.illegalArgument("a search with [pit] takes no index, [min_watermark] or [max_lag]");
+            }
+            return createPinnedRead(pit, parameters, json);
+        });
+    }
+
+    private Read createFirstScrollRead(@Nullable String indexName, Map<String, String> urlParameters, ObjectNode json) {
+        Map<String, String> parameters = new HashMap<>(urlParameters);
+        long keepAliveMillis = PointInTime.parseKeepAliveMillis(Objects.requireNonNull(parameters.remove("scroll")));
+        Search search = ReadRequests.parseSearch(indexName, parameters, json, null);
+        ObjectNode body = Scroll.createBody(search);
+        return new Read(search.indexName(), (task, session) -> {
+            Scroll scroll = new Scroll(PointInTime.createPoint(search.indexName(), session), body, null);
+            // Without a first page, the client could not close the point.
+            return readScrollPage(scroll, search, keepAliveMillis, task, session)
+                    .exceptionallyCompose(failure -> scroll.point()
+                            .closePoint(context)
+                            .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+        });
+    }
+
+    private CompletableFuture<ResponseWriter> readScrollPage(
+            Scroll scroll, Search search, long keepAliveMillis, ReadTask task, ReadSession session) {
+        return scroll.point()
+                .openSession(context, session, scroll.total() == null, keepAliveMillis)
+                .thenComposeAsync(
+                        pinned -> scroll.readPage(new SubSearches(search, task, pinned, limits, new AtomicLong())),
+                        workers);
+    }
+
+    /** {@code request} has the properties of the body and the URL parameters. */
+    public CompletableFuture<ReadResponse> continueScroll(ObjectNode request, LongConsumer memoryReserver) {
+        return executeRead(FreshnessDemand.NONE, memoryReserver, workers, () -> {
+            ReadParameters parameters = new ReadParameters(request);
+            Scroll scroll = Scroll.decodeId(parameters.reader.getString("scroll_id"));
+            long keepAliveMillis = PointInTime.parseKeepAliveMillis(parameters.reader.getString("scroll", "0"));
+            // Every page repeats the total of the first, in that page's format.
+            parameters.getFlag("rest_total_hits_as_int");
+            parameters.reader.rejectUnreadKeys();
+            Search search = ReadRequests.parseSearch(scroll.point().indexName(), Map.of(), scroll.body(), null);
+            return new Read(
+                    search.indexName(),
+                    (task, session) -> readScrollPage(scroll, search, keepAliveMillis, task, session));
+        });
+    }
+
+    public CompletableFuture<ObjectNode> closeScrolls(ObjectNode request) {
+        return PointInTime.closePoints(
+                        context, request, "scroll_id", id -> Scroll.decodeId(id).point())
+                .thenApply(closed -> Json.MAPPER
+                        .createObjectNode()
+                        .put("succeeded", true)
+                        .put(
+                                "num_freed",
+                                closed.findValues("successful").stream()
+                                        .filter(JsonNode::asBoolean)
+                                        .count()));
+    }
+
+    private Read createPinnedRead(JsonNode pit, Map<String, String> parameters, ObjectNode body) {
+        JsonObjectReader reader = new JsonObjectReader(pit, "pit", "parsing_exception");
+        PointInTime point = PointInTime.decodeId(reader.getString("id"));
+        long keepAliveMillis = PointInTime.parseKeepAliveMillis(reader.getString("keep_alive", "0"));
+        reader.rejectUnreadKeys();
+        Read search = createSearchRead(ReadRequests.parseSearch(point.indexName(), parameters, body, null));
+        return new Read(
+                point.indexName(),
+                (task, session) -> point.openSession(context, session, false, keepAliveMillis)
+                        .thenComposeAsync(pinned -> search.attempt().apply(task, pinned), workers)
+                        .thenApply(point::labelResponse));
+    }
+
+    public CompletableFuture<ReadResponse> openPointInTime(
+            String indexName, Map<String, String> urlParameters, FreshnessDemand demand) {
+        return executeRead(demand, _ -> {}, workers, () -> {
+            ReadParameters parameters = new ReadParameters(urlParameters);
+            long keepAliveMillis = PointInTime.parseKeepAliveMillis(parameters.reader.getString("keep_alive"));
+            parameters.getFlag("allow_partial_pit_creation");
+            parameters.readNeutralParameters();
+            parameters.reader.rejectUnreadKeys();
+            return new Read(indexName, (task, session) -> {
+                PointInTime point = PointInTime.createPoint(indexName, session);
+                int shardCount = session.getActiveGeneration(
+                                session.getCatalog().getIndex(indexName))
+                        .layout()
+                        .shardCount();
+                ObjectNode response = Json.MAPPER.createObjectNode().put("creation_time", task.getNowMillis());
+                response.putObject("_shards")
+                        .put("total", shardCount)
+                        .put("successful", shardCount)
+                        .put("skipped", 0)
+                        .put("failed", 0);
+                return point.openSession(context, session, true, keepAliveMillis)
+                        .thenApply(_ -> point.labelResponse(ComposedSearch.createWriter(200, indexName, response)));
+            });
+        });
+    }
+
+    /** Closes the points in time {@code pit_id}, and returns the response. */
+    public CompletableFuture<ObjectNode> closePointsInTime(ObjectNode body) {
+        return PointInTime.closePoints(context, body, "pit_id", PointInTime::decodeId);
     }
 
     public CompletableFuture<ReadResponse> count(

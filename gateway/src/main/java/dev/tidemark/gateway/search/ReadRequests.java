@@ -24,9 +24,9 @@ final class ReadRequests {
 
     private ReadRequests() {}
 
-    static Search parseSearch(@Nullable String indexName, Map<String, String> urlParameters, byte[] bytes) {
+    static Search parseSearch(
+            @Nullable String indexName, Map<String, String> urlParameters, ObjectNode body, byte @Nullable [] bytes) {
         ReadParameters parameters = new ReadParameters(urlParameters);
-        ObjectNode body = ReadParameters.parseBody(bytes, 0, bytes.length);
         parameters.mergeIntoSearchBody(body);
         parameters.readNeutralParameters();
         Search search = createSearch(

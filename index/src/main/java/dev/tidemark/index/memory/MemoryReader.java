@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.CodecReader;
@@ -38,8 +39,10 @@ public final class MemoryReader extends LeafReader {
     private final DocumentOrder order;
     private final FieldInfos fieldInfos;
     private final LeafMetaData metaData;
+    private final LongSupplier segmentBytes;
 
-    MemoryReader(Map<String, MemoryField.View> fields, DocumentOrder order) {
+    MemoryReader(Map<String, MemoryField.View> fields, DocumentOrder order, LongSupplier segmentBytes) {
+        this.segmentBytes = segmentBytes;
         this.fields = fields;
         this.order = order;
         fieldInfos = new FieldInfos(
@@ -55,7 +58,7 @@ public final class MemoryReader extends LeafReader {
         DocumentOrder sortedOrder = DocumentOrder.createSortedOrder(this, liveDocs, sort);
         Map<String, MemoryField.View> sortedFields = new LinkedHashMap<>(fields);
         sortedFields.replaceAll((_, field) -> field.reorderColumns(sortedOrder));
-        return SlowCodecReaderWrapper.wrap(new MemoryReader(sortedFields, sortedOrder));
+        return SlowCodecReaderWrapper.wrap(new MemoryReader(sortedFields, sortedOrder, segmentBytes));
     }
 
     /** The values of a numeric field by doc id, and their extremes. The array must not be modified. */
@@ -73,6 +76,11 @@ public final class MemoryReader extends LeafReader {
                         field.values().values(),
                         field.values().minimum(),
                         field.values().maximum());
+    }
+
+    /** Returns the size of the segment at its latest reader. All readers of one segment return the same instance. */
+    public LongSupplier getSegmentBytes() {
+        return segmentBytes;
     }
 
     /** Returns, by doc id, what a document adds to the {@link Terms#getSumTotalTermFreq} of field {@code name}. */

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
@@ -28,6 +30,8 @@ public final class MemorySegment {
     private final Map<String, MemoryField> fields = new LinkedHashMap<>();
     private final List<MemoryField> documentFields = new ArrayList<>();
     private final TokenBatch batch = new TokenBatch();
+    private final AtomicLong publishedBytes = new AtomicLong();
+    private final LongSupplier publishedSize = publishedBytes::get;
     private int docCount;
 
     public MemorySegment(Analyzer analyzer) {
@@ -82,6 +86,7 @@ public final class MemorySegment {
     public MemoryReader openReader() {
         Map<String, MemoryField.View> views = new LinkedHashMap<>();
         fields.forEach((name, field) -> views.put(name, field.createView(views.size())));
-        return new MemoryReader(views, DocumentOrder.createArrivalOrder(docCount));
+        publishedBytes.set(getAllocatedBytes());
+        return new MemoryReader(views, DocumentOrder.createArrivalOrder(docCount), publishedSize);
     }
 }

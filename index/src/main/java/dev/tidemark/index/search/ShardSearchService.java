@@ -49,7 +49,7 @@ public final class ShardSearchService implements AutoCloseable {
     private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
     private final RoleContext context;
-    private final ShardViews shardViews;
+    private final PinnedViews shardViews;
     private final SearchLimits limits;
     private final Semaphore largeFetchPermits;
     private final ReadQueue readQueue;
@@ -69,7 +69,8 @@ public final class ShardSearchService implements AutoCloseable {
 
     private ShardSearchService(RoleContext context, ShardViews shardViews, ReadQueue readQueue) {
         this.context = context;
-        this.shardViews = shardViews;
+        this.shardViews = new PinnedViews(
+                shardViews, context.loop()::getNanoTime, HeapBudget.FixedPool.POINTS_IN_TIME.getBytes());
         limits = SearchLimits.readLimits(context.settings());
         HeapBudget heap = context.getHeapBudget();
         largeFetchPermits = FetchBudget.createPermits(limits, heap.getBytes(Pool.LARGE_READS));
@@ -107,6 +108,12 @@ public final class ShardSearchService implements AutoCloseable {
         context.endpoint().onRequest(ShardInspectRequest.class, Runnable::run, service::handleInspection);
         context.endpoint().onRequest(ShardGetRequest.class, Runnable::run, (_, request) -> service.handleGet(request));
         context.endpoint().onMessage(SearchCancellation.class, Runnable::run, service::handleCancellation);
+        context.endpoint()
+                .onRequest(
+                        PointInTimeRequest.class,
+                        context.loop(),
+                        (_, request) -> CompletableFuture.completedFuture(service.shardViews.updatePoint(request)));
+        context.loop().schedulePeriodically(PinnedViews.EXPIRY_INTERVAL, service.shardViews::closeExpiredPoints);
         return service;
     }
 
@@ -274,6 +281,7 @@ public final class ShardSearchService implements AutoCloseable {
     /** Lets queued reads finish, so that each releases its views. Lucene's readers must not be interrupted. */
     @Override
     public void close() {
+        shardViews.closeAllPoints();
         try {
             if (!readQueue.close(Duration.ofSeconds(CLOSE_TIMEOUT_SECONDS))) {
                 activeSearches.forEach(search -> search.deadline().cancel());

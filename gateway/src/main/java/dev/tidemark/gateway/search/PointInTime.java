@@ -1,0 +1,234 @@
+package dev.tidemark.gateway.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Units;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.read.ReadPoint;
+import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.gateway.read.ReplicaUnavailableException;
+import dev.tidemark.index.search.PointInTimeRequest;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.RoleContext;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A watermark whose views the index nodes of one region keep open. Its id holds all that a gateway needs to know. */
+record PointInTime(String indexName, long indexId, int generation, long watermark, long id) {
+    private static final int MAX_CLOSED_COUNT = 100;
+    private static final Duration MAX_KEEP_ALIVE = Duration.ofMinutes(10);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
+    static PointInTime createPoint(String indexName, ReadSession session) {
+        IndexMetadata index = session.getCatalog().getIndex(indexName);
+        return new PointInTime(
+                index.name(),
+                index.id(),
+                session.getActiveGeneration(index).number(),
+                session.getWatermark(),
+                ThreadLocalRandom.current().nextLong());
+    }
+
+    static PointInTime decodeId(String text) {
+        try {
+            String[] parts = new String(Base64.getUrlDecoder().decode(text), StandardCharsets.UTF_8).split("/", -1);
+            if (parts.length == 6 && parts[0].equals("1")) {
+                return new PointInTime(
+                        parts[1],
+                        Long.parseLong(parts[2]),
+                        Integer.parseInt(parts[3]),
+                        Long.parseLong(parts[4]),
+                        Long.parseLong(parts[5]));
+            }
+            throw new IllegalArgumentException("expected format version 1");
+        } catch (IllegalArgumentException e) {
+            throw ApiException.illegalArgument("invalid point in time id: " + e.getMessage());
+        }
+    }
+
+    String encodeId() {
+        return Base64.getUrlEncoder()
+                .encodeToString(("1/" + indexName + "/" + indexId + "/" + generation + "/" + watermark + "/" + id)
+                        .getBytes(StandardCharsets.UTF_8));
+    }
+
+    static long parseKeepAliveMillis(String text) {
+        Duration keepAlive = RestRequest.parseValue("keep_alive", text, Units::parseDuration);
+        if (keepAlive.compareTo(MAX_KEEP_ALIVE) > 0) {
+            throw ApiException.illegalArgument(
+                    "[keep_alive] must be at most " + MAX_KEEP_ALIVE.toMinutes() + "m, got [" + text + "]");
+        }
+        return keepAlive.toMillis();
+    }
+
+    /** Opens or extends the point on the index nodes. The result reads it, with the catalog and the nodes of {@code current}. */
+    CompletableFuture<ReadSession> openSession(
+            RoleContext context, ReadSession current, boolean isNew, long keepAliveMillis) {
+        IndexMetadata index = current.getCatalog()
+                .findIndex(indexId)
+                .filter(found -> found.name().equals(indexName)
+                        && current.getActiveGeneration(found).number() == generation)
+                .orElseThrow(PointInTime::createMissingError);
+        List<ShardId> shards = index.listShards(current.getActiveGeneration(index));
+        Map<String, List<ShardId>> shardsByNode = new HashMap<>();
+        for (ShardId shard : shards) {
+            current.getActiveGeneration(index)
+                    .listReplicaNodes(context.node().region(), shard.shardNumber())
+                    .forEach(node -> shardsByNode
+                            .computeIfAbsent(node, _ -> new ArrayList<>())
+                            .add(shard));
+        }
+        Map<String, CompletableFuture<List<ShardId>>> calls = new HashMap<>();
+        shardsByNode.forEach((node, placed) ->
+                calls.put(node, callNode(context, node, isNew ? placed : List.of(), keepAliveMillis)));
+        return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
+                .handle((_, failure) -> {
+                    List<String> nodes = new ArrayList<>(calls.keySet());
+                    Collections.shuffle(nodes);
+                    Map<ShardId, String> holders = new HashMap<>();
+                    nodes.forEach(node -> Objects.requireNonNull(calls.get(node))
+                            .exceptionally(_ -> List.of())
+                            .join()
+                            .forEach(shard -> holders.put(shard, node)));
+                    if (holders.keySet().containsAll(shards)) {
+                        return new PinnedSession(current, watermark, holders);
+                    }
+                    if (!isNew) {
+                        throw failure == null
+                                ? createMissingError()
+                                : ApiException.unavailable(
+                                        "an index node that may hold the point in time does not answer");
+                    }
+                    closePoint(context);
+                    throw failure != null && Futures.unwrapFailure(failure) instanceof ApiException error
+                            ? error
+                            : new ReplicaUnavailableException(
+                                    "a shard of [" + indexName + "] has no replica at seq_no " + watermark);
+                });
+    }
+
+    static CompletableFuture<ObjectNode> closePoints(
+            RoleContext context, ObjectNode body, String key, Function<String, PointInTime> decoder) {
+        JsonObjectReader reader = new JsonObjectReader(body, "request", "illegal_argument_exception");
+        List<String> ids = reader.listStrings(key);
+        reader.rejectUnreadKeys();
+        if (ids.isEmpty() || ids.size() > MAX_CLOSED_COUNT) {
+            throw reader.createError("needs 1 to " + MAX_CLOSED_COUNT + " values in [" + key + "]");
+        }
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        return CompletableFuture.allOf(ids.stream().map(decoder).toList().stream()
+                        .map(point -> {
+                            ObjectNode result = response.withArrayProperty("pits")
+                                    .addObject()
+                                    .put("pit_id", point.encodeId());
+                            return point.closePoint(context).thenAccept(held -> result.put("successful", held));
+                        })
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> response);
+    }
+
+    /** Returns whether a node held the point. One that does not answer closes it when it expires. */
+    CompletableFuture<Boolean> closePoint(RoleContext context) {
+        return context.getTopology().listNodes(context.node().region(), Role.INDEX).stream()
+                .map(node -> callNode(context, node, List.of(), PointInTimeRequest.CLOSE)
+                        .handle((shards, failure) -> failure == null && !shards.isEmpty()))
+                .reduce(
+                        CompletableFuture.completedFuture(false),
+                        (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+    }
+
+    /** Labels a response with this watermark, whose lag is unknown. */
+    ResponseWriter labelResponse(ResponseWriter writer) {
+        ResponseWriter withId = ResponseWriter.createObjectWriter(200, indexName, output -> {
+            output.getGenerator().writeStringProperty("pit_id", encodeId());
+            ((ResponseWriter.ObjectWriter) writer).content().accept(output);
+        });
+        return (current, memoryReserver) -> withId.writeResponse(
+                current.tick().seqNo() == watermark
+                        ? current
+                        : new ReadPoint(current.region(), new Tick(watermark, 0, 0), current.catalog(), null, true),
+                memoryReserver);
+    }
+
+    private CompletableFuture<List<ShardId>> callNode(
+            RoleContext context, String node, List<ShardId> shardsToOpen, long keepAliveMillis) {
+        if (!context.endpoint().isResponsive(node)) {
+            return CompletableFuture.failedFuture(
+                    new ReplicaUnavailableException("node [" + node + "] is unresponsive"));
+        }
+        return context.endpoint()
+                .call(
+                        new Address(node, Role.INDEX),
+                        Lane.REQUEST,
+                        new PointInTimeRequest(id, watermark, shardsToOpen, keepAliveMillis),
+                        CALL_TIMEOUT)
+                .thenApply(PointInTimeRequest.HeldShards::shards);
+    }
+
+    private static ApiException createMissingError() {
+        return new ApiException(
+                404,
+                "search_context_missing_exception",
+                "the point in time has expired or was closed, or belongs to another region or generation");
+    }
+
+    private record PinnedSession(ReadSession current, long watermark, Map<ShardId, String> holders)
+            implements ReadSession {
+        @Override
+        public long getWatermark() {
+            return watermark;
+        }
+
+        @Override
+        public Catalog getCatalog() {
+            return current.getCatalog();
+        }
+
+        @Override
+        public Generation getActiveGeneration(IndexMetadata index) {
+            return current.getActiveGeneration(index);
+        }
+
+        @Override
+        public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
+                List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
+            return callNodes(
+                    shards.stream()
+                            .collect(Collectors.groupingBy(shard -> Objects.requireNonNull(holders.get(shard))))
+                            .entrySet()
+                            .stream()
+                            .map(node -> new NodeRequest<>(
+                                    node.getKey(), node.getValue(), requestFactory.apply(node.getValue())))
+                            .toList(),
+                    requestFactory);
+        }
+
+        @Override
+        public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
+                List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
+            return current.callNodes(requests, replacementFactory);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tidemark.gateway.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.gateway.http.RestRequest;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The position of a scroll, which is {@code search_after} in a point in time. Its id holds all of that, so any gateway can
+ * continue it, and a repeated request returns the same page.
+ *
+ * @param body the search for the next page, whose sort ends with {@code _doc}
+ * @param total the {@code hits.total} of the first page; null before that
+ */
+record Scroll(PointInTime point, ObjectNode body, @Nullable JsonNode total) {
+    private static final int MAX_BODY_BYTES = 1 << 20;
+
+    /** Returns the search for the first page. */
+    static ObjectNode createBody(SearchOperation.Search search) {
+        ObjectNode body = search.body().deepCopy().put("track_total_hits", true);
+        JsonObjectReader reader = new JsonObjectReader(body, "scroll", "action_request_validation_exception");
+        if (reader.getInt("from", 0, 0, Integer.MAX_VALUE) > 0
+                || reader.getInt("size", 1, 0, Integer.MAX_VALUE) == 0
+                || body.hasNonNull("search_after")
+                || search.json().length > MAX_BODY_BYTES) {
+            throw reader.createError(
+                    "takes no [from], [search_after], [size] of 0, or body of more than " + MAX_BODY_BYTES + " bytes");
+        }
+        List<JsonNode> requestedSort = reader.listNodes("sort");
+        ArrayNode sort = body.putArray("sort").addAll(requestedSort);
+        (sort.isEmpty() ? sort.add("_score") : sort).add("_doc");
+        return body;
+    }
+
+    static Scroll decodeId(String text) {
+        String[] parts = text.split("\\.", 2);
+        byte[] json = RestRequest.parseValue("scroll_id", parts[parts.length - 1], Base64.getUrlDecoder()::decode);
+        ObjectNode state = ReadParameters.parseBody(json, 0, json.length);
+        if (!(state.get("body") instanceof ObjectNode body)) {
+            throw ApiException.illegalArgument("invalid [scroll_id]");
+        }
+        return new Scroll(PointInTime.decodeId(parts[0]), body, state.path("total"));
+    }
+
+    CompletableFuture<ResponseWriter> readPage(SubSearches searches) {
+        return searches.executeSearch(body.deepCopy()).thenApply(response -> {
+            ObjectNode hits = response.withObjectProperty("hits");
+            if (total != null) {
+                hits.set("total", total);
+            }
+            ObjectNode nextBody =
+                    body.deepCopy().put("track_total_hits", false).remove(List.of("aggs", "aggregations"));
+            for (JsonNode hit : hits.get("hits")) {
+                if (hit.get("sort") instanceof ArrayNode sort) {
+                    nextBody.set("search_after", sort.deepCopy());
+                    sort.remove(sort.size() - 1);
+                }
+            }
+            byte[] state = Json.MAPPER.writeValueAsBytes(
+                    Json.MAPPER.createObjectNode().set("body", nextBody).set("total", hits.get("total")));
+            response.put(
+                    "_scroll_id",
+                    point.encodeId() + "." + Base64.getUrlEncoder().encodeToString(state));
+            return point.labelResponse(ComposedSearch.createWriter(200, point.indexName(), response));
+        });
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tidemark.index.search;
+
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.transport.Request;
+import java.util.List;
+
+/**
+ * Opens, extends or closes a point in time on one index node.
+ *
+ * @param shardsToOpen empty unless the point in time is new
+ * @param keepAliveMillis the time from now for which it stays open at least, or {@link #CLOSE}
+ */
+public record PointInTimeRequest(long id, long watermark, List<ShardId> shardsToOpen, long keepAliveMillis)
+        implements Request<PointInTimeRequest.HeldShards> {
+    public static final long CLOSE = -1;
+
+    /** The shards of the point in time that the node holds, or held before it was closed. */
+    public record HeldShards(List<ShardId> shards) {}
+
+    @Override
+    public Class<HeldShards> getResponseType() {
+        return HeldShards.class;
+    }
+}
