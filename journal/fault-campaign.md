@@ -136,7 +136,7 @@ One of home's two large index nodes was paused for 7 s during the rebuild. The o
 only the paused node held the point, and the retry at a newer point did not end the wait.
 
 ### What to do next
-1. Reproduce that: pause one copy while the other is short of CPU and building a generation. No read should wait for a paused node.
+1. Done: the searches had waited in the busy copy's queue; see [read-path.md](read-path.md).
 2. Repeat run 6 at 200 Mbit/s throughout. It costs about 80 core-hours.
 3. A log node still needs 30 s or more to catch up after an old disk, and a leader's failure meanwhile stops writes.
 4. Diagnose the lag of the gateway run below.

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RegionReadTest {
     private final SimulatedReadRegion region = new SimulatedReadRegion(1, List.of(List.of("a", "b")));
@@ -183,18 +184,121 @@ class RegionReadTest {
         assertThat(region.failureStatuses).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {429, 500, 503})
+    void replacesACallThatFailsBecauseOfItsNode(int status) {
+        nodeA.errorStatus = status;
+        nodeB.reporting = false;
+        region.measureFor(Duration.ofSeconds(1));
+        region.startRead();
+        region.measureFor(Duration.ofMillis(20));
+        assertThat(region.latencies).hasSize(1);
+        assertThat(List.of(nodeA.callCount, nodeB.callCount)).containsOnly(1);
+    }
+
+    @Test
+    void sendsAnInvalidRequestToOneReplica() {
+        nodeA.errorStatus = 400;
+        nodeB.errorStatus = 400;
+        region.startRead();
+        region.measureFor(Duration.ofSeconds(1));
+        assertThat(region.failureStatuses).containsExactly(400);
+        assertThat(nodeA.callCount + nodeB.callCount).isEqualTo(1);
+    }
+
+    @Test
+    void endsAReadWithTheErrorOfItsReplacementCall() {
+        nodeA.errorStatus = 503;
+        nodeB.errorStatus = 429;
+        nodeB.reporting = false;
+        region.measureFor(Duration.ofSeconds(1));
+        region.startRead();
+        region.measureFor(Duration.ofMillis(20));
+        assertThat(region.failureStatuses).containsExactly(429);
+    }
+
+    @Test
+    void avoidsAPausedNodeBeforeItsHeartbeatTimeout() {
+        region.startReads(4_000);
+        region.measureFor(Duration.ofSeconds(2));
+        region.pauseNode("a", Duration.ofSeconds(1));
+        region.measureFor(Duration.ofMillis(500));
+        assertThat(region.latencies)
+                .filteredOn(latency -> latency.toMillis() >= 50)
+                .hasSizeBetween(1, 32);
+    }
+
+    @Test
+    void sendsNoCallToAnUnresponsiveNode() {
+        region.pauseNode("a", Duration.ofSeconds(1));
+        region.measureFor(Duration.ofMillis(200));
+        startBurst(32);
+        region.measureFor(Duration.ofMillis(30));
+        assertThat(region.latencies).hasSize(32);
+    }
+
+    @Test
+    void spreadsABurstOverReplicasOfSimilarLatency() {
+        nodeA.delayMillis = () -> 10;
+        nodeB.delayMillis = () -> 11;
+        EventLoop.Timer reads = region.startReads(1_000);
+        region.measureFor(Duration.ofSeconds(2));
+        reads.cancel();
+        region.measureFor(Duration.ofMillis(50));
+        startBurst(32);
+        region.measureFor(Duration.ofMillis(50));
+        assertThat(List.of(nodeA.callCount, nodeB.callCount)).allMatch(callCount -> callCount >= 10);
+    }
+
+    @Test
+    void sendsNoHedgeToAnOverloadedNodeAndLiftsItsLimitLater() {
+        rejectOneRead();
+        nodeA.delayMillis = () -> 100;
+        nodeB.delayMillis = () -> 100;
+        region.startRead();
+        region.measureFor(Duration.ofSeconds(2));
+        assertThat(nodeA.callCount + nodeB.callCount).isEqualTo(1);
+
+        startBurst(32);
+        region.measureFor(Duration.ofSeconds(1));
+        assertThat(region.latencies).hasSize(32);
+    }
+
+    @Test
+    void raisesTheLimitOfNodesWhoseReadsAreSlowByNature() {
+        rejectOneRead();
+        nodeA.delayMillis = () -> 60;
+        nodeB.delayMillis = () -> 60;
+        region.startReads(60);
+        region.measureFor(Duration.ofSeconds(15));
+        assertThat(region.failureStatuses).isNotEmpty();
+        region.measureFor(Duration.ofSeconds(2));
+        assertThat(region.failureStatuses).isEmpty();
+    }
+
+    private void rejectOneRead() {
+        nodeA.errorStatus = 429;
+        nodeB.errorStatus = 429;
+        region.startRead();
+        region.measureFor(Duration.ofMillis(20));
+        nodeA.errorStatus = 0;
+        nodeB.errorStatus = 0;
+    }
+
+    private void startBurst(int readCount) {
+        IntStream.range(0, readCount).forEach(_ -> region.startRead());
+    }
+
     @Test
     void callsTheFewestNodesThatHoldAllShards() {
-        List<String> nodes = List.of("a", "b", "c", "d");
-        SimulatedReadRegion ring = new SimulatedReadRegion(
-                1,
-                IntStream.range(0, 4)
-                        .mapToObj(shard -> List.of(nodes.get(shard), nodes.get((shard + 1) % 4)))
-                        .toList());
-        ring.startReads(1_000);
-        ring.measureFor(Duration.ofSeconds(2));
-        ring.measureFor(Duration.ofSeconds(1));
-        assertThat(nodes.stream().mapToInt(node -> ring.getNode(node).callCount).sum())
-                .isBetween(1_950, 2_050);
+        SimulatedReadRegion uneven =
+                new SimulatedReadRegion(1, List.of(List.of("first", "both"), List.of("second", "both")));
+        uneven.startReads(500);
+        uneven.measureFor(Duration.ofSeconds(2));
+        uneven.measureFor(Duration.ofSeconds(1));
+        assertThat(Stream.of("first", "second", "both")
+                        .mapToInt(node -> uneven.getNode(node).callCount)
+                        .sum())
+                .isBetween(490, 525);
     }
 }

@@ -67,12 +67,18 @@ final class SimulatedReadRegion {
 
         LongPredicate holdsTick = _ -> true;
         boolean reporting = true;
+        /** If not 0, every call fails with this status. */
+        int errorStatus;
+
         int callCount;
         int rejectionCount;
         private long idleNanos;
 
         private CompletableFuture<Acknowledgement> handleRequest(EventLoop loop, ShardRequest request) {
             callCount++;
+            if (errorStatus != 0) {
+                throw new ApiException(errorStatus, "test_exception", "the call failed");
+            }
             if (!holdsTick.test(request.watermark())) {
                 throw new ApiException(ShardViews.TICK_NOT_HELD_STATUS, "tick_not_held_exception", "no reader");
             }
