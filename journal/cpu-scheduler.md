@@ -46,4 +46,8 @@ The first run of the scheduler there (`7a6343c`, the first 100 s of a rebuild) r
 was 118 ms against 602, and lag p99.9 549 against 786. But background work got only 0.5 cores, beside up to 0.9 for the old generation's
 merges. Its minimum was an eighth of a core per task, and a shard's live writes alone need more. The minimum is now a share of the node for each class.
 
+**A feedback loop that the scheduler caused.** At first every merge of 32 MB or more yielded. On busy nodes a shard then grew to 35 to 44 segments,
+against 14 to 19 on an idle one, which made searches more costly and left the merges still less: 3 to 5% of the searches were refused without any
+rebuild. Only merges of 512 MB or more yield now, and a tier has 4 segments, from a floor of 16 MB in place of 4.
+
 Peer copies of a building generation are paced too, and move chunks of 256 KB: an array of 1 MB is a humongous allocation in a 4 GB heap.

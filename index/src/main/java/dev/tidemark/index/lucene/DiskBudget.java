@@ -28,8 +28,10 @@ final class DiskBudget {
 
     private static final double MERGE_SHARE_BESIDE_BACKFILL = 0.4;
 
-    /** A merge of this size occupies a core and its size in page cache. No lack of space lowers the limit further. */
-    private static final long EXCLUSIVE_MERGE_BYTES = 256 << 20;
+    /** A merge of this size occupies a core for long, and its size in page cache. */
+    static final long EXCLUSIVE_MERGE_BYTES = 512 << 20;
+
+    private static final long MIN_MERGE_LIMIT_BYTES = 256 << 20;
 
     private static final double MIN_DELETED_PERCENT = 5;
 
@@ -43,7 +45,7 @@ final class DiskBudget {
 
     private int exclusiveCount;
 
-    /** One merge of 256 MB or more runs at a time for every four of {@code coreCount}. */
+    /** One merge of 512 MB or more runs at a time for every four of {@code coreCount}. */
     DiskBudget(int coreCount, LongSupplier freeBytes, LongSupplier totalBytes, BooleanSupplier backfilling) {
         maxExclusiveCount = Math.max(1, coreCount / 4);
         this.freeBytes = freeBytes;
@@ -53,7 +55,7 @@ final class DiskBudget {
 
     /** Returns the size of a merge that can still start when half of the free space is gone. */
     long getMaxMergeBytes() {
-        return Math.max(EXCLUSIVE_MERGE_BYTES, (long) (freeBytes.getAsLong() * MERGE_SHARE_BESIDE_BACKFILL / 2));
+        return Math.max(MIN_MERGE_LIMIT_BYTES, (long) (freeBytes.getAsLong() * MERGE_SHARE_BESIDE_BACKFILL / 2));
     }
 
     /** Deleted documents may take no larger a share of a shard than is free of the disk. */

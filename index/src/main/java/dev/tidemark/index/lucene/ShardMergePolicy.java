@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardMergePolicy extends TieredMergePolicy {
     /** A lower floor leaves more segments to search; a higher one merges the same small segments more often. */
-    private static final double FLOOR_SEGMENT_MEGABYTES = 4;
+    private static final double FLOOR_SEGMENT_MEGABYTES = 16;
+
+    /** Half of Lucene's default, because each segment costs every search several cache misses. */
+    private static final double SEGMENTS_PER_TIER = 4;
 
     /**
      * Lucene's limit of 5 GB let a merge rewrite a whole shard, which doubled its disk and displaced it from the page
@@ -31,7 +34,6 @@ final class ShardMergePolicy extends TieredMergePolicy {
 
     private final DiskBudget diskBudget;
     private final BooleanSupplier requiresCompoundFiles;
-    private final double segmentsPerTier = getSegmentsPerTier();
 
     /** Random, because all replicas of an index receive deletions at one rate, and would merge at the same time. */
     private final double deletedPercent = ThreadLocalRandom.current().nextDouble(16, 21);
@@ -71,7 +73,7 @@ final class ShardMergePolicy extends TieredMergePolicy {
         double spaceMegabytes = (double) diskBudget.getMaxMergeBytes() / (1 << 20);
         boolean lowSpace = spaceMegabytes < limitMegabytes;
         setMaxMergedSegmentMB(Math.min(limitMegabytes, spaceMegabytes));
-        setSegmentsPerTier(backfilling ? BACKFILL_SEGMENTS_PER_TIER : segmentsPerTier);
+        setSegmentsPerTier(backfilling ? BACKFILL_SEGMENTS_PER_TIER : SEGMENTS_PER_TIER);
         double usualPercent = backfilling ? BACKFILL_DELETED_PERCENT : deletedPercent;
         setDeletesPctAllowed(lowSpace ? Math.min(deletedPercent, diskBudget.getMaxDeletedPercent()) : usualPercent);
         return super.findMerges(

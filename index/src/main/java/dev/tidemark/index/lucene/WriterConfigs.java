@@ -63,7 +63,7 @@ final class WriterConfigs {
     }
 
     /**
-     * Runs large merges at low priority and within the free disk space, and reports a failed merge instead of throwing
+     * Runs merges in their work class and within the free disk space, and reports a failed merge instead of throwing
      * on its thread.
      */
     private static final class BackgroundMergeScheduler extends ConcurrentMergeScheduler {
@@ -105,7 +105,9 @@ final class WriterConfigs {
 
             space.reserveBytes(byteCount, merge::isAborted);
             try {
-                runner.runMerge(WorkClass.MAINTENANCE, () -> super.doMerge(source, merge));
+                // If the smaller merges yielded, segments would accumulate and make the searches still more costly.
+                boolean yields = byteCount >= DiskBudget.EXCLUSIVE_MERGE_BYTES;
+                runner.runMerge(yields ? WorkClass.MAINTENANCE : WorkClass.APPLY, () -> super.doMerge(source, merge));
             } finally {
                 space.releaseBytes(byteCount);
             }

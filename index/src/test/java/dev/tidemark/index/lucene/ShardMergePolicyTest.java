@@ -32,7 +32,7 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
     @Test
     void backfillDefersMergesOnALargeDisk() throws IOException {
         assertThat(listMergeMegabytes(20_000, true)).isEmpty();
-        assertThat(listMergeMegabytes(20_000, false)).anyMatch(megabytes -> megabytes > 512);
+        assertThat(listMergeMegabytes(20_000, false)).anyMatch(megabytes -> megabytes > 256);
     }
 
     @Test
