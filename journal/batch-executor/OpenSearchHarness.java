@@ -18,24 +18,24 @@ public final class OpenSearchHarness {
 
     public static void main(String[] arguments) throws Exception {
         try (OpenSearchProcess server = new OpenSearchProcess(Path.of(arguments[0]), Path.of("opensearch.log"), Map.of(),
-                List.of("-Xms4g", "-Xmx4g", "-XX:+UseG1GC", "-XX:+UseTransparentHugePages", "-XX:ActiveProcessorCount=4", "--add-modules=jdk.incubator.vector"))) {
+                List.of("-Xms8g", "-Xmx8g", "-XX:+UseParallelGC", "-XX:+UseCompactObjectHeaders", "-XX:+UseTransparentHugePages", "-XX:ActiveProcessorCount=12", "--add-modules=jdk.incubator.vector"))) {
             address = server.awaitAddress();
             sendRequest("PUT", "", new String(new ListingIndex("listings").createIndexRequest(1, 0, Map.of(
                     "index.refresh_interval", "10s", "index.translog.durability", "async", "index.compound_format", "false",
-                    "index.use_compound_file", "false", "index.search.concurrent_segment_search.mode", "none")).body()));
-            IntStream.range(0, 3).parallel().forEach(thread -> {
-                for (int batch = thread; batch < 3800; batch += 3) {
+                    "index.use_compound_file", "false", "index.merge.scheduler.auto_throttle", "false", "index.search.concurrent_segment_search.mode", "none")).body()));
+            IntStream.range(0, 10).parallel().forEach(thread -> {
+                for (int batch = thread; batch < 3800; batch += 10) {
                     writeBatch(batch);
                 }
             });
             sendRequest("POST", "/_flush", "");
-            Thread.sleep(30_000);
+            Thread.sleep(15_000);
             Map<String, List<String>> searches = Files.lines(Path.of(arguments[1])).map(line -> line.split("\t")).collect(
                     Collectors.groupingBy(parts -> parts[0], TreeMap::new, Collectors.mapping(parts -> parts[1], Collectors.toList())));
             for (int round = 0; round < Integer.parseInt(arguments[2]); round++) {
                 for (var search : searches.entrySet()) {
                     long startNanos = readCpuNanos(server);
-                    search.getValue().forEach(body -> sendRequest("POST", "/_search", body));
+                    search.getValue().parallelStream().forEach(body -> sendRequest("POST", "/_search", body));
                     System.out.printf("%d %s %d us%n", round, search.getKey(), (readCpuNanos(server) - startNanos) / search.getValue().size() / 1000);
                 }
             }

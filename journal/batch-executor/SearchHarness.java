@@ -76,6 +76,13 @@ public final class SearchHarness implements ShardView {
                     Json.MAPPER.writeValueAsBytes(listings.createListing(id, 1_000_000 + i))), ShardWriter.Mode.LIVE);
         }
         snapshot = (LuceneSnapshot) writer.openSnapshot();
+        // Most rounds are too short to trigger these copies.
+        for (CachedSegment segment : new CachedShard(cache, 1, getSearcher(), _ -> {}).getSegments().reversed()) {
+            for (int i = 0; i < 2000; i++) {
+                segment.findPostings("title");
+                segment.findPostings("description");
+            }
+        }
         System.out.println("segments: " + getSearcher().getLeafContexts().stream().map(leaf -> leaf.reader().maxDoc()).toList());
     }
 

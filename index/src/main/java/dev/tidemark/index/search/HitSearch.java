@@ -128,8 +128,9 @@ final class HitSearch {
             int end = needsEveryMatch() ? rangeEnd : Math.min(rangeEnd, candidates.findCompetitiveEnd());
             int[] docIds = workspace.ints.acquireElement();
             scorer = null;
-            int batchSize =
-                    !needsEveryMatch() && candidates.prefersSmallBatch() ? FIRST_BATCH_SIZE : Workspace.BATCH_SIZE;
+            int batchSize = candidates.lacksThreshold() || (candidates.isBestFirst() && !needsEveryMatch())
+                    ? FIRST_BATCH_SIZE
+                    : Workspace.BATCH_SIZE;
             Matcher matcher = null;
             int openedVersion = -1;
             long readCost = 0;

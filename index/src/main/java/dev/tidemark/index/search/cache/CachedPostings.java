@@ -32,7 +32,7 @@ public final class CachedPostings implements FieldCopy {
     static final int HEADER_WORDS = 2;
 
     private static final int MIN_BIT_SET_DOC_FREQ = 256;
-    private static final int SIGNATURES_PER_BATCH = 1024;
+    private static final int SIGNATURES_PER_BATCH = 2048;
     private static final int WORDS_PER_CACHE_LINE = 16;
 
     final MemorySegment memory;
@@ -131,6 +131,7 @@ public final class CachedPostings implements FieldCopy {
         int signature = TermSignature.computeSignature(term);
         BytesRefBuilder candidate = new BytesRefBuilder();
         int[] values = new int[SIGNATURES_PER_BATCH];
+        int[] keyOffsets = new int[SIGNATURES_PER_BATCH];
         for (int first = 0; first < termCount; first += values.length) {
             int count = Math.min(values.length, termCount - first);
             MemorySegment.copy(
@@ -143,10 +144,18 @@ public final class CachedPostings implements FieldCopy {
             for (int i = 0; i < count; i++) {
                 values[i] = TermSignature.computeMinDistance(signature, values[i]);
             }
+            int candidateCount = 0;
             for (int i = 0; i < count; i++) {
                 if (values[i] <= editCount) {
-                    visitor.accept(readTerm(getKeyOffset(first + i), candidate));
+                    keyOffsets[candidateCount++] = getKeyOffset(first + i);
                 }
+            }
+            // These loads only let the cache misses overlap.
+            for (int i = 0; i < candidateCount; i++) {
+                values[i] = readWord(keyOffsets[i]);
+            }
+            for (int i = 0; i < candidateCount; i++) {
+                visitor.accept(readTerm(keyOffsets[i], candidate));
             }
         }
     }

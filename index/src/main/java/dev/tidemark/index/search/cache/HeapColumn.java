@@ -23,6 +23,8 @@ public final class HeapColumn implements FieldCopy {
 
     private static final int SAMPLE_COUNT_BITS = 6;
 
+    private static final int MIN_SKETCHED_BITS = 9;
+
     private final byte[] codes;
 
     /** The values of an in-memory segment, which are read in place of {@code codes}. */
@@ -42,6 +44,9 @@ public final class HeapColumn implements FieldCopy {
     private final long[] samples;
 
     private final int sampleShift;
+
+    /** Null for a column that is small or monotonic. */
+    private final @Nullable ColumnSketch sketch;
 
     private HeapColumn(SingleValues values, int maxDoc, long minimum, long maximum, int bitsPerCode)
             throws IOException {
@@ -68,6 +73,9 @@ public final class HeapColumn implements FieldCopy {
         sampleShift = Math.max(0, PackedInts.bitsRequired(maxDoc) - SAMPLE_COUNT_BITS);
         samples = new long[dense && bitsPerCode < Long.SIZE && !(rises && falls) ? (maxDoc >> sampleShift) + 2 : 0];
         Arrays.setAll(samples, i -> readCode((int) Math.min((long) i << sampleShift, maxDoc - 1)));
+        sketch = samples.length == 0 && bitsPerCode >= MIN_SKETCHED_BITS
+                ? new ColumnSketch(maxDoc, this::readCode)
+                : null;
     }
 
     private HeapColumn(MemoryReader.DenseValues values, int maxDoc) {
@@ -81,6 +89,7 @@ public final class HeapColumn implements FieldCopy {
         codeMask = 0;
         samples = new long[0];
         sampleShift = 0;
+        sketch = null;
     }
 
     /** Returns null if the codes would not fit in a long. */
@@ -113,7 +122,7 @@ public final class HeapColumn implements FieldCopy {
 
     @Override
     public long getByteCount() {
-        return codes.length + (long) samples.length * Long.BYTES;
+        return codes.length + (long) samples.length * Long.BYTES + (sketch == null ? 0 : sketch.getByteCount());
     }
 
     /** Returns whether every document has a value. */
@@ -233,9 +242,9 @@ public final class HeapColumn implements FieldCopy {
     }
 
     /**
-     * Keeps those of the first {@code count} ascending {@code docIds} whose value is in the range; returns how many.
+     * Keeps those of the first {@code count} ascending {@code docIds} whose value is in the range; returns how many. It overwrites as many elements of {@code relations} and {@code codeBuffer}.
      */
-    public int retainRange(int[] docIds, int count, long lowest, long highest) {
+    public int retainRange(int[] docIds, int count, long lowest, long highest, int[] relations, long[] codeBuffer) {
         if (count == 0 || lowest > maximum || highest < minimum) {
             return 0;
         }
@@ -247,17 +256,49 @@ public final class HeapColumn implements FieldCopy {
         if (samples.length > 0) {
             return retainMonotonicRange(docIds, count, lowestCode, highestCode);
         }
-        long width = highestCode - lowestCode;
+        // Each loop that misses the processor's cache does nothing else. Otherwise far fewer misses overlap.
+        if (sketch == null) {
+            for (int i = 0; i < count; i++) {
+                codeBuffer[i] = readCode(docIds[i]);
+            }
+            for (int i = 0; i < count; i++) {
+                relations[i] = testRange(codeBuffer[i], lowestCode, highestCode);
+            }
+        } else {
+            sketch.classifyDocuments(
+                    docIds,
+                    count,
+                    dense && lowest <= minimum ? 0 : lowestCode,
+                    highest >= maximum ? -1 : highestCode,
+                    relations);
+            decideRelations(docIds, count, lowestCode, highestCode, relations, codeBuffer);
+        }
         int retainedCount = 0;
-        // Without a branch on the value, the processor overlaps the cache misses of many documents.
         for (int i = 0; i < count; i++) {
-            int docId = docIds[i];
-            long offset = readCode(docId) - lowestCode;
-            docIds[retainedCount] = docId;
-            // The highest bit is the borrow of the unsigned subtraction.
-            retainedCount += (int) (~((~width & offset) | ((~width | offset) & (width - offset))) >>> 63);
+            docIds[retainedCount] = docIds[i];
+            retainedCount += relations[i];
         }
         return retainedCount;
+    }
+
+    private void decideRelations(
+            int[] docIds, int count, long lowestCode, long highestCode, int[] relations, long[] indexes) {
+        int undecidedCount = 0;
+        for (int i = 0; i < count; i++) {
+            indexes[undecidedCount] = i;
+            undecidedCount += relations[i] / ColumnSketch.UNDECIDED;
+        }
+        for (int i = 0; i < undecidedCount; i++) {
+            int index = (int) indexes[i];
+            relations[index] = testRange(readCode(docIds[index]), lowestCode, highestCode);
+        }
+    }
+
+    /** Returns 1 or 0, without a branch: the inverted borrow of an unsigned subtraction. */
+    private static int testRange(long code, long lowestCode, long highestCode) {
+        long width = highestCode - lowestCode;
+        long offset = code - lowestCode;
+        return (int) (~((~width & offset) | ((~width | offset) & (width - offset))) >>> 63);
     }
 
     /** Reads only the documents whose two surrounding samples do not decide the result. */

@@ -144,6 +144,21 @@ public final class PostingList {
         return count;
     }
 
+    /** Sets the bits of at least the documents from {@code from} to before {@code to}. Word 0 is that of {@code from}. */
+    public void markDocuments(int from, int to, long[] words) {
+        int firstWord = from >> 6;
+        if (bitSetOffset != 0) {
+            for (int i = 0, wordCount = ((to - 1) >> 6) - firstWord + 1; i < wordCount; i++) {
+                words[i] |= readBits(firstWord + i);
+            }
+            return;
+        }
+        for (int offset = findOffset(from), endOffset = findOffset(to); offset < endOffset; offset++) {
+            int docId = readWord(offset) >>> impactBits;
+            words[(docId >> 6) - firstWord] |= 1L << docId;
+        }
+    }
+
     /** As {@link #readImpacts}, but any positive number may stand for a document that has the term. */
     public boolean readPresence(int[] docIds, int count, ImpactTable table, int[] results) {
         if (bitSetOffset == 0) {

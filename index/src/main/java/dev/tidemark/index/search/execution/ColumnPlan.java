@@ -23,7 +23,7 @@ final class ColumnPlan extends Plan {
     private static final int MIN_COST_FOR_POINTS = 4096;
 
     /** A random read of a column costs about as much as gathering this many candidates from an index. */
-    private static final int CANDIDATES_PER_RANDOM_READ = 3;
+    private static final int CANDIDATES_PER_RANDOM_READ = 2;
 
     /** Gathering one candidate costs about as much as scanning this many documents of a column. */
     private static final int SCANNED_DOCUMENTS_PER_CANDIDATE = 8;
@@ -116,14 +116,13 @@ final class ColumnPlan extends Plan {
             if (column == null) {
                 return retainByDocValues(docIds, count);
             }
-            if (condition instanceof NumericRange range) {
-                return column.retainRange(docIds, count, range.lowest(), range.highest());
+            int retainedCount = workspace.retainRange(column, docIds, count, condition.lowest(), condition.highest());
+            if (!(condition instanceof NumericRange)) {
+                long[] values = workspace.longs.acquireElement();
+                column.readValues(docIds, retainedCount, 0, values);
+                retainedCount = condition.retainMatches(docIds, values, retainedCount);
+                workspace.longs.releaseElement();
             }
-            int presentCount = column.retainRange(docIds, count, Long.MIN_VALUE, Long.MAX_VALUE);
-            long[] values = workspace.longs.acquireElement();
-            column.readValues(docIds, presentCount, 0, values);
-            int retainedCount = condition.retainMatches(docIds, values, presentCount);
-            workspace.longs.releaseElement();
             return retainedCount;
         }
 

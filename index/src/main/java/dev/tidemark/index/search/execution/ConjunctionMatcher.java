@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Documents that match all clauses. The cheapest clause leads, and the others test its batches. */
 final class ConjunctionMatcher extends Matcher {
+    /**
+     * If the lead has a match among each so many documents, clauses are intersected 64 documents at a time. A batch at this
+     * spacing must fit in a {@link WindowBitSet}.
+     */
+    private static final int MAX_DENSE_SPACING = 120;
+
     /** By ascending cost. */
     private final Matcher[] clauses;
 
@@ -67,7 +73,26 @@ final class ConjunctionMatcher extends Matcher {
         if (from >= end || to <= start) {
             return 0;
         }
-        return testClauses(1, docIds, clauses[0].readMatches(Math.max(from, start), Math.min(to, end), docIds));
+        int windowStart = Math.max(from, start);
+        int windowEnd = Math.min(to, end);
+        int markedCount = 0;
+        while (markedCount < clauses.length && clauses[markedCount].canMarkMatches()) {
+            markedCount++;
+        }
+        if (markedCount < 2 || !clauses[0].isDense(windowStart, windowEnd, MAX_DENSE_SPACING)) {
+            return testClauses(1, docIds, clauses[0].readMatches(windowStart, windowEnd, docIds));
+        }
+        WindowBitSet intersection = workspace.bitSets.acquireElement();
+        WindowBitSet operand = workspace.bitSets.acquireElement();
+        intersection.addMatches(clauses[0], windowStart, windowEnd);
+        for (int i = 1; i < markedCount; i++) {
+            workspace.maybeCheckDeadline();
+            intersection.retainMatches(clauses[i], windowStart, windowEnd, operand);
+        }
+        int count = intersection.drainMatches(windowStart, windowEnd, docIds);
+        workspace.bitSets.releaseElement();
+        workspace.bitSets.releaseElement();
+        return testClauses(markedCount, docIds, count);
     }
 
     @Override

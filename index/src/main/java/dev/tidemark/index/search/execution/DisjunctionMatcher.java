@@ -11,8 +11,18 @@ final class DisjunctionMatcher extends CountingMatcher {
     /** With this many times the documents of the others, the first clause has runs that are cheaper to copy. */
     private static final int MIN_RATIO_FOR_MERGE = 4;
 
+    /** With a match among each so many documents, the union is computed 64 documents at a time. */
+    private static final int MAX_DENSE_SPACING = 32;
+
+    private final boolean markable;
+
     private DisjunctionMatcher(List<Matcher> clauses, long cost) {
         super(clauses, 1, Integer.MAX_VALUE, cost);
+        boolean allMarkable = true;
+        for (Matcher clause : clauses) {
+            allMarkable &= clause.canMarkMatches();
+        }
+        markable = allMarkable;
     }
 
     /** Returns null if {@code matchers} is empty. */
@@ -55,7 +65,31 @@ final class DisjunctionMatcher extends CountingMatcher {
     }
 
     @Override
+    boolean canMarkMatches() {
+        return markable;
+    }
+
+    @Override
+    void markMatches(int from, int to, long[] words) {
+        for (Matcher clause : clauses) {
+            workspace.maybeCheckDeadline();
+            clause.markMatches(from, to, words);
+        }
+    }
+
+    @Override
     public int readMatches(int from, int to, int[] docIds) throws IOException {
+        if (!markable || !isDense(from, to, MAX_DENSE_SPACING)) {
+            return readSparseMatches(from, to, docIds);
+        }
+        WindowBitSet union = workspace.bitSets.acquireElement();
+        union.addMatches(this, from, to);
+        int count = union.drainMatches(from, to, docIds);
+        workspace.bitSets.releaseElement();
+        return count;
+    }
+
+    private int readSparseMatches(int from, int to, int[] docIds) throws IOException {
         WindowBitSet union = workspace.bitSets.acquireElement();
         int[] firstIds = workspace.ints.acquireElement();
         int[] otherIds = workspace.ints.acquireElement();

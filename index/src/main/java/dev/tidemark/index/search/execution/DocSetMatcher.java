@@ -128,6 +128,26 @@ final class DocSetMatcher extends Matcher {
     }
 
     @Override
+    boolean canMarkMatches() {
+        return true;
+    }
+
+    @Override
+    void markMatches(int from, int to, long[] words) {
+        int firstWord = from >> 6;
+        if (bits != null) {
+            long[] ownWords = bits.getBits();
+            for (int i = firstWord; i <= (to - 1) >> 6; i++) {
+                words[i - firstWord] |= ownWords[i];
+            }
+            return;
+        }
+        for (int i = findCeilingIndex(sortedIds, size, from); i < size && sortedIds[i] < to; i++) {
+            words[(sortedIds[i] >> 6) - firstWord] |= 1L << sortedIds[i];
+        }
+    }
+
+    @Override
     public int retainMatches(int[] docIds, int count) throws IOException {
         return new CountingMatcher(List.of(this), 1, 1, 0).retainMatches(docIds, count);
     }

@@ -45,6 +45,24 @@ public abstract class Matcher {
         return retainMatches(docIds, new IntervalMatcher(workspace, from, to).readMatches(from, to, docIds));
     }
 
+    /** Returns whether {@link #markMatches} is implemented. */
+    boolean canMarkMatches() {
+        return false;
+    }
+
+    /**
+     * Sets the bits of the matches from {@code from} to before {@code to}, however many they are, and possibly of other
+     * documents in the first and last word. Word 0 is that of {@code from}.
+     */
+    void markMatches(int from, int to, long[] words) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** Estimates whether a window that this matcher leads has a match among each {@code docCount} documents. */
+    final boolean isDense(int from, int to, int docCount) {
+        return to - from <= docCount * Math.min(cost, Workspace.BATCH_SIZE);
+    }
+
     /** Keeps the matches among the first {@code count} {@code docIds}, and returns their number. */
     public abstract int retainMatches(int[] docIds, int count) throws IOException;
 

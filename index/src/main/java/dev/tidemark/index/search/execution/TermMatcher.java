@@ -24,6 +24,16 @@ final class TermMatcher extends Matcher {
     }
 
     @Override
+    boolean canMarkMatches() {
+        return minImpact <= 1;
+    }
+
+    @Override
+    void markMatches(int from, int to, long[] words) {
+        postings.markDocuments(from, to, words);
+    }
+
+    @Override
     public int retainMatches(int[] docIds, int count) {
         int[] presence = workspace.ints.acquireElement();
         int retainedCount = postings.readPresence(docIds, count, workspace.impactTable, presence)

@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.execution;
 
+import java.util.Arrays;
+
 /**
  * Sorts and deduplicates the doc ids of one window. A second level of bits marks the words that are not zero, so the
  * cost follows the number of documents rather than the window's width. Not thread-safe.
@@ -25,6 +27,41 @@ final class WindowBitSet {
             used |= 1L << (bit >> 6);
         }
         usedWords[group] |= used;
+    }
+
+    /** A window starts with this call or with {@link #addDocuments}, and has only the calls that go with that one. */
+    void addMatches(Matcher matcher, int from, int to) {
+        matcher.markMatches(from, to, words);
+    }
+
+    /** Follows {@link #addMatches}. {@code other} is empty before and after. */
+    void retainMatches(Matcher matcher, int from, int to, WindowBitSet other) {
+        long[] otherWords = other.words;
+        int wordCount = countWords(from, to);
+        matcher.markMatches(from, to, otherWords);
+        for (int i = 0; i < wordCount; i++) {
+            words[i] &= otherWords[i];
+        }
+        Arrays.fill(otherWords, 0, wordCount, 0);
+    }
+
+    /** As {@link #drainDocuments}, after {@link #addMatches}. */
+    int drainMatches(int from, int to, int[] docIds) {
+        int wordCount = countWords(from, to);
+        words[0] &= -1L << from;
+        words[wordCount - 1] &= -1L >>> -to;
+        for (int first = 0; first < wordCount; first += Long.SIZE) {
+            long used = 0;
+            for (int i = 0; i < Long.SIZE; i++) {
+                used |= ((words[first + i] | -words[first + i]) >>> (Long.SIZE - 1)) << i;
+            }
+            usedWords[first >> 6] = used;
+        }
+        return drainDocuments(from & -Long.SIZE, to, docIds);
+    }
+
+    private static int countWords(int from, int to) {
+        return ((to - 1) >> 6) - (from >> 6) + 1;
     }
 
     /** Moves the documents to {@code docIds}, ascending, and returns their number. */

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.cache.ImpactTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,15 @@ public final class Workspace {
         public void releaseElement() {
             usedCount--;
         }
+    }
+
+    /** Calls {@link HeapColumn#retainRange} with arrays of this workspace. */
+    public int retainRange(HeapColumn column, int[] docIds, int count, long lowest, long highest) {
+        int retainedCount =
+                column.retainRange(docIds, count, lowest, highest, ints.acquireElement(), longs.acquireElement());
+        longs.releaseElement();
+        ints.releaseElement();
+        return retainedCount;
     }
 
     public void checkDeadline() {

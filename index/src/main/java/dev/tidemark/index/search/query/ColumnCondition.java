@@ -6,6 +6,12 @@ import org.apache.lucene.search.Query;
 public sealed interface ColumnCondition permits NumericRange, NumericSet, GeoArea {
     String fieldName();
 
+    /** Returns a lower bound of the matching values. */
+    long lowest();
+
+    /** Returns an upper bound of the matching values, which is at least {@link #lowest}. */
+    long highest();
+
     boolean containsValue(long value);
 
     /** Returns pairs of an inclusive lowest and highest key of a {@code ValueIndex}, which cover all matching values. */

@@ -51,6 +51,16 @@ public record GeoArea(
     }
 
     @Override
+    public long lowest() {
+        return (long) minLatitude << Integer.SIZE;
+    }
+
+    @Override
+    public long highest() {
+        return ((long) maxLatitude << Integer.SIZE) | 0xFFFF_FFFFL;
+    }
+
+    @Override
     public boolean containsValue(long point) {
         return testBox(point) == 1 && (circle == null || circle.containsPoint(point));
     }

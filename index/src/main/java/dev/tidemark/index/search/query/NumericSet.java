@@ -14,6 +14,16 @@ record NumericSet(String fieldName, LongsRef values) implements ColumnCondition 
     }
 
     @Override
+    public long lowest() {
+        return values.length == 0 ? 0 : values.longs[0];
+    }
+
+    @Override
+    public long highest() {
+        return values.length == 0 ? 0 : values.longs[values.length - 1];
+    }
+
+    @Override
     public boolean containsValue(long value) {
         return Arrays.binarySearch(values.longs, value) >= 0;
     }

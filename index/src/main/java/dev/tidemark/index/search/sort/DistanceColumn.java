@@ -4,6 +4,7 @@ import dev.tidemark.core.mapping.GeoPoint;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.search.query.ColumnQuery;
 import dev.tidemark.index.search.query.GeoArea;
 import java.io.IOException;
@@ -94,15 +95,24 @@ record DistanceColumn(
         }
 
         @Override
-        public void readLongs(int[] docIds, int count, long worstValue, long[] values) {
-            // NaN while any distance is competitive.
-            double maxDegrees = Math.toDegrees(sort.decodeMeters(worstValue) / GeoUtils.EARTH_MEAN_RADIUS_METERS);
+        public int retainDocuments(int[] docIds, int count, long lowest, long highest) {
+            double maxDegrees = Math.toDegrees(sort.decodeMeters(highest) / GeoUtils.EARTH_MEAN_RADIUS_METERS);
+            if (!Double.isFinite(maxDegrees)) {
+                return count;
+            }
             double latitude = sort.origins.getFirst().latitude();
+            long south = GeoEncodingUtils.encodeLatitude(Math.max(-90, latitude - maxDegrees));
+            long north = GeoEncodingUtils.encodeLatitude(Math.min(90, latitude + maxDegrees));
+            return Workspace.getCurrent()
+                    .retainRange(points, docIds, count, south << Integer.SIZE, (north << Integer.SIZE) | 0xFFFF_FFFFL);
+        }
+
+        @Override
+        public void readLongs(int[] docIds, int count, long[] values) {
+            // This read only lets the cache misses overlap.
             points.readValues(docIds, count, 0, values);
             for (int i = 0; i < count; i++) {
-                values[i] = Math.abs(decodeLatitude(values[i]) - latitude) > maxDegrees
-                        ? Long.MAX_VALUE
-                        : readLong(docIds[i]);
+                values[i] = readLong(docIds[i]);
             }
         }
     }

@@ -24,6 +24,9 @@ public final class HitOrder {
     /** Whether the only requested column is the descending score. */
     final boolean relevanceOrder;
 
+    /** Whether, in a sorted segment, documents with an equal first value are in this order. */
+    final boolean tiesInIndexOrder;
+
     /** The first column of the index sort. */
     final SortColumn indexColumn;
 
@@ -39,6 +42,9 @@ public final class HitOrder {
         indexColumns.stream().filter(column -> !all.contains(column)).forEachOrdered(all::add);
         indexOrder = all.size() >= indexColumns.size()
                 && all.subList(0, indexColumns.size()).equals(indexColumns);
+        List<SortColumn> tieBreakers = new ArrayList<>(indexColumns);
+        tieBreakers.remove(all.getFirst());
+        tiesInIndexOrder = all.subList(1, all.size()).equals(tieBreakers);
         indexColumn = indexColumns.getFirst();
         seqNoIndex = all.indexOf(indexColumns.getLast());
         columns = all.toArray(SortColumn[]::new);

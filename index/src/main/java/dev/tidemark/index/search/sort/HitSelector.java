@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class HitSelector {
     private static final int MAX_PENDING_COUNT = 1 << 15;
 
+    /** The keys of a smaller batch are read at once. */
+    private static final int MIN_FILTERED_COUNT = 32;
+
     /** A filter on a keyword visits every term in its range, so that range must be a small share of the terms. */
     private static final long MIN_MATCHES_PER_KEPT_TERM = 64;
 
@@ -178,7 +181,7 @@ public final class HitSelector {
             this.segmentIndex = segmentIndex;
             boolean sorted = segment.isSorted();
             bestFirst = sorted && followsIndexSort() && !hits.tracksScores();
-            tiesBreakByDocId = sorted && order.relevanceOrder;
+            tiesBreakByDocId = sorted && order.tiesInIndexOrder;
         }
 
         /** Returns false once no later match of the segment can be among the best hits. */
@@ -204,8 +207,8 @@ public final class HitSelector {
             return bestFirst;
         }
 
-        public boolean prefersSmallBatch() {
-            return bestFirst || threshold == Long.MIN_VALUE;
+        public boolean lacksThreshold() {
+            return competitive && threshold == Long.MIN_VALUE && hits.findBottomValue() == null;
         }
 
         /** Returns the lowest score with which a later match of the segment can be among the best hits. */
@@ -217,7 +220,7 @@ public final class HitSelector {
             return tiesBreakByDocId && tieCount >= capacity ? Math.nextUp(score) : score;
         }
 
-        /** {@code scores} is read only if {@link #needsScores} is true. {@code keys} is overwritten. */
+        /** {@code scores} is read only if {@link #needsScores} is true. {@code docIds} and {@code keys} are overwritten. */
         public void addMatches(int[] docIds, int count, float[] scores, long[] keys) throws IOException {
             if (!keyed) {
                 offerMatches(docIds, count, scores);
@@ -238,8 +241,13 @@ public final class HitSelector {
                     }
                 }
             } else {
-                getValues().readLongs(docIds, count, encodeKey(threshold), keys);
-                for (int i = 0; i < count; i++) {
+                long worst = encodeKey(threshold);
+                long best = encodeKey(afterKey);
+                int retainedCount = threshold == Long.MIN_VALUE || count < MIN_FILTERED_COUNT
+                        ? count
+                        : getValues().retainDocuments(docIds, count, Math.min(worst, best), Math.max(worst, best));
+                getValues().readLongs(docIds, retainedCount, keys);
+                for (int i = 0; i < retainedCount; i++) {
                     if (encodeKey(keys[i]) >= threshold) {
                         addIfCompetitive(docIds[i], encodeKey(keys[i]));
                     }
@@ -252,7 +260,8 @@ public final class HitSelector {
                 directCollector = hits.openSegment(segment, segmentIndex);
             }
             offeredCount += count;
-            for (int i = 0; i < count && competitive; i++) {
+            int retainedCount = needsScores() ? count : directCollector.retainCompetitive(docIds, count);
+            for (int i = 0; i < retainedCount && competitive; i++) {
                 competitive =
                         directCollector.offerDocument(docIds[i], needsScores() ? scores[i] : Float.NaN) || !bestFirst;
             }
@@ -302,19 +311,27 @@ public final class HitSelector {
         }
 
         private void offerCandidates() throws IOException {
-            TopHitsCollector.SegmentCollector collector = null;
-            long minimumKey = threshold;
+            int[] docIds = new int[pendingEnd - pendingStart];
+            int count = 0;
             for (int i = pendingStart; i < pendingEnd; i++) {
-                long key = pendingKeys[i];
-                if (key >= minimumKey) {
-                    collector = collector == null ? hits.openSegment(segment, segmentIndex) : collector;
-
-                    if (!collector.offerDocument(pendingDocIds[i], decodeScore(key)) && tiesBreakByDocId) {
-                        minimumKey = key + 1;
-                    }
+                if (pendingKeys[i] >= threshold) {
+                    pendingKeys[pendingStart + count] = pendingKeys[i];
+                    docIds[count++] = pendingDocIds[i];
                 }
             }
             pendingEnd = pendingStart;
+            if (count == 0) {
+                return;
+            }
+            TopHitsCollector.SegmentCollector collector = hits.openSegment(segment, segmentIndex);
+            collector.prefetchValues(docIds, count);
+            long minimumKey = threshold;
+            for (int i = 0; i < count; i++) {
+                long key = pendingKeys[pendingStart + i];
+                if (key >= minimumKey && !collector.offerDocument(docIds[i], decodeScore(key)) && tiesBreakByDocId) {
+                    minimumKey = key + 1;
+                }
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.search.query.ColumnQuery;
 import dev.tidemark.index.search.query.NumericRange;
 import java.io.IOException;
@@ -56,8 +57,12 @@ public sealed interface SortColumn
     interface LongReader extends Reader {
         long readLong(int docId) throws IOException;
 
-        /** Reads a batch. Any value that sorts after {@code worstValue} may stand for another such value. */
-        default void readLongs(int[] docIds, int count, long worstValue, long[] values) throws IOException {
+        /** Keeps at least the documents whose value is within the inclusive bounds, and returns their number. */
+        default int retainDocuments(int[] docIds, int count, long lowest, long highest) {
+            return count;
+        }
+
+        default void readLongs(int[] docIds, int count, long[] values) throws IOException {
             for (int i = 0; i < count; i++) {
                 values[i] = readLong(docIds[i]);
             }
@@ -82,7 +87,14 @@ public sealed interface SortColumn
         }
 
         @Override
-        public void readLongs(int[] docIds, int count, long worstValue, long[] values) {
+        public int retainDocuments(int[] docIds, int count, long lowest, long highest) {
+            return !column.isDense() && missingValue >= lowest && missingValue <= highest
+                    ? count
+                    : Workspace.getCurrent().retainRange(column, docIds, count, lowest, highest);
+        }
+
+        @Override
+        public void readLongs(int[] docIds, int count, long[] values) {
             column.readValues(docIds, count, missingValue, values);
         }
     }

@@ -2,6 +2,8 @@ package dev.tidemark.index.search.sort;
 
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.index.search.execution.Workspace;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedDocValues;
@@ -63,6 +65,22 @@ record TermColumn(String fieldName, boolean indexed, boolean descending, boolean
                 : null;
     }
 
+    /** Keeps at least the documents that do not sort after {@code worst}. {@code reader} is from {@link #openReader}. */
+    int retainDocuments(CachedSegment segment, Reader reader, int[] docIds, int count, BytesRef worst)
+            throws IOException {
+        int missingOrder = descending ? worst.compareTo(missingValue) : missingValue.compareTo(worst);
+        if (!(reader instanceof OrdinalReader ordinalReader) || missingOrder <= 0) {
+            return count;
+        }
+        HeapColumn ordinals = segment.findColumn(fieldName);
+        if (ordinals == null) {
+            return count;
+        }
+        long ordinal = ordinalReader.findPosition(worst) >> 1;
+        return Workspace.getCurrent()
+                .retainRange(ordinals, docIds, count, descending ? ordinal : -1, descending ? Long.MAX_VALUE : ordinal);
+    }
+
     /** Returns null for a missing or a long value. */
     private static @Nullable BytesRef convertBound(@Nullable BytesRef value) {
         return value == null || value.bytes[0] != PRESENT || value.length > MAX_BOUND_BYTES ? null : decodeTerm(value);
@@ -122,12 +140,16 @@ record TermColumn(String fieldName, boolean indexed, boolean descending, boolean
             if (term.bytes[0] != PRESENT) {
                 return Byte.compare(PRESENT, term.bytes[0]);
             }
+            return Long.compare(2L * terms.ordValue(), findPosition(term));
+        }
+
+        private long findPosition(BytesRef term) throws IOException {
             if (!term.equals(comparedValue)) {
                 int ordinal = terms.lookupTerm(decodeTerm(term));
-                comparedValue = value;
+                comparedValue = term;
                 comparedPosition = ordinal >= 0 ? 2L * ordinal : 2L * (-ordinal - 1) - 1;
             }
-            return Long.compare(2L * terms.ordValue(), comparedPosition);
+            return comparedPosition;
         }
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.apache.lucene.search.Scorable;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,22 @@ public final class TopHitsCollector {
         @Override
         public float score() {
             return score;
+        }
+
+        /** Reads cached tie-breakers in batches, in which the cache misses overlap. */
+        void prefetchValues(int[] docIds, int count) throws IOException {
+            for (int i = 1; i < order.columns.length && count > 1; i++) {
+                if (getReader(i, 0) instanceof SortColumn.ColumnReader reader) {
+                    reader.readLongs(docIds, count, new long[count]);
+                }
+            }
+        }
+
+        /** Keeps at least the documents whose first value is not worse than the worst candidate's; returns their number. */
+        int retainCompetitive(int[] docIds, int count) throws IOException {
+            return bottom != null && order.columns[0] instanceof TermColumn column
+                    ? column.retainDocuments(segment, getReader(0, 0), docIds, count, (BytesRef) bottom.values()[0])
+                    : count;
         }
 
         /** Returns false if the document loses to the worst of the best hits. */
