@@ -35,7 +35,9 @@ that was still catching up; it now waits one liveness timeout for the first repo
 | Always pass | A region with one index loses its stale answers and gains nothing. |
 | **Pass only if another index advances** | Chosen. The index returns 503, exactly as if its holder had died a moment after the cutover. |
 
-The point still waits for a shard that a live node is completing, as in a catch-up or a re-seed.
+The point still waits for a shard that a live node is completing, as in a catch-up or a re-seed. A first version passed
+any shard that was still opening. After a restart in the middle of a catch-up, a small index that had finished would then have taken
+the point across the gap, and the large one would have lost its stale answers. Such a shard is now passed only in steps of up to 100 ticks.
 `models/placement.pml` has both old rules as flags, and each is violated.
 
 ## Replacing a relay with any one relay down

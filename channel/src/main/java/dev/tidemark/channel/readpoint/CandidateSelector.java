@@ -27,6 +27,12 @@ final class CandidateSelector {
     /** The point waits for a shard that has fallen this far behind it, so that a slower shard can reach it again. */
     private static final int MAX_AWAITED_TICK_COUNT = 10;
 
+    /**
+     * A longer step of the point may cross a gap in the log. A shard that is still opening its commit could then serve the
+     * old point but not reach the new one, so such a step waits for it (I5).
+     */
+    private static final int MAX_GAPLESS_STEP_TICK_COUNT = 100;
+
     /** What one shard or index says of one tick. */
     private enum Vote {
         HOLDS,
@@ -108,7 +114,10 @@ final class CandidateSelector {
                 vote = Vote.BLOCKS;
             }
             if ((vote == Vote.ABSTAINS && switching)
-                    || (vote == Vote.BLOCKS && readAtPoint && isFarBehindPoint(shard))) {
+                    || (vote == Vote.BLOCKS
+                            && readAtPoint
+                            && tick.number() - point.number() <= MAX_GAPLESS_STEP_TICK_COUNT
+                            && isFarBehindPoint(shard))) {
                 return Vote.ABSTAINS;
             }
             blocked |= vote == Vote.BLOCKS;

@@ -133,6 +133,15 @@ class CandidateSelectorTest {
         assertThat(selectTickNumber(18)).isEmpty();
     }
 
+    @Test
+    void doesNotEndACatchUpWhileAShardOfAnotherIndexOpens() {
+        point = createTick(CUTOVER);
+        reportOtherIndex(CUTOVER, 5_000);
+        report("index-1", createReplica(2, 0, FOLLOWING, 0), createReplica(2, 1, FOLLOWING, 0));
+
+        assertThat(selectTickNumber(5_000)).isEmpty();
+    }
+
     private void reportOtherIndex(long... tickNumbers) {
         hasOtherIndex = true;
         List<Tick> ticks = createReplica(1, 0, FOLLOWING, 0, tickNumbers).heldTicks();
