@@ -4,6 +4,8 @@
  * A restarted node cannot tell an old disk from a current one. It takes no part in Raft until every member has
  * answered two consecutive rounds of status requests, and then obeys two floors: the highest term and the best log
  * that it heard.
+ * With WITNESS, a node also records its promises in memory that outlives its process (MemberWitness). A restart may
+ * lose that record, but never rolls it back. A node that still has it may take it as its floors, and hear nobody.
  * A node that rejoins under a new member id is "retired": its old id never votes or acknowledges again. The
  * membership change that admits the new id is standard Raft and is not modelled.
  *
@@ -29,6 +31,10 @@
  *   SILENT_RECOVERING      a recovering node does not answer
  *   SILENT_RETIRED         a retired node does not answer
  *   NONMEMBER_LOG          the log of a retired node counts toward the log floor
+ *   NO_WITNESS_TERM        the witness omits votes, and the terms of acknowledged leaders
+ *   NO_WITNESS_APPEND      the witness omits acknowledged entries
+ *   NO_WITNESS_COMMIT      the witness omits the entries that the node commits as leader
+ *   NO_WITNESS_FLOORS      a new witness omits the floors from the rounds
  */
 #ifndef N
 #define N 3
@@ -71,6 +77,10 @@ bool voted[N];
 byte role[N], responses[N], term_floor[N], log_floor[N];
 byte heard[N], heard_voting[N], best_heard[N];
 bool second_round[N];
+
+/* In the witness. */
+byte witness_term[N], witness_log[N];
+bool witness_lost[N];
 
 /* History, as sets of terms: the entries of each leader's log, and the terms that committed their entry. */
 byte entries[TERMS + 1], previous_term[TERMS + 1], committed;
@@ -127,11 +137,33 @@ hidden byte i, j, best, supporters, electable, floor[N];
 #define IS_ROUND_COMPLETE(n) ((heard[n] | BIT(n)) == EVERY_NODE)
 #endif
 
+#if defined(WITNESS) && !defined(NO_WITNESS_TERM)
+#define WITNESS_TERM(n) witness_term[n] = MAX(witness_term[n], term[n])
+#else
+#define WITNESS_TERM(n) skip
+#endif
+#if defined(WITNESS) && !defined(NO_WITNESS_APPEND)
+#define WITNESS_APPEND(n) witness_log[n] = MAX(witness_log[n], last_term[n])
+#else
+#define WITNESS_APPEND(n) skip
+#endif
+#if defined(WITNESS) && !defined(NO_WITNESS_COMMIT)
+#define WITNESS_COMMIT(n) witness_log[n] = MAX(witness_log[n], last_term[n])
+#else
+#define WITNESS_COMMIT(n) skip
+#endif
+#if defined(WITNESS) && !defined(NO_WITNESS_FLOORS)
+#define WITNESS_FLOORS(n) witness_term[n] = term_floor[n]; witness_log[n] = log_floor[n]
+#else
+#define WITNESS_FLOORS(n) skip
+#endif
+
 inline follow(n, t) {
   if
   :: t > term[n] -> term[n] = t; voted[n] = false
   :: else
   fi;
+  WITNESS_TERM(n);
   role[n] = FOLLOWER;
   responses[n] = 0
 }
@@ -162,6 +194,7 @@ proctype Node(byte n) {
   :: d_step {
        n < CANDIDATES && role[n] <= CANDIDATE && MAX(term[n], term_floor[n]) < TERMS && LOG_FLOOR_ALLOWS_CAMPAIGN(n) ->
        term[n] = MAX(term[n], term_floor[n]) + 1;
+       WITNESS_TERM(n);
        voted[n] = true; role[n] = CANDIDATE; responses[n] = BIT(n)
      }
   :: d_step {
@@ -175,6 +208,7 @@ proctype Node(byte n) {
   :: d_step { role[n] == LEADER && !(responses[n] & BIT(n)) -> responses[n] = responses[n] | BIT(n) }
   :: d_step {
        role[n] == LEADER && (responses[n] & BIT(n)) && IS_MAJORITY(responses[n]) ->
+       WITNESS_COMMIT(n);
        committed = committed | BIT(term[n]);
        for (i : term[n] + 1 .. TERMS) { assert(entries[i] == 0 || (entries[i] & BIT(term[n]))) }
        skip
@@ -204,11 +238,21 @@ proctype Node(byte n) {
        :: role[n] == RECOVERING ->
           term_floor[n] = MAX(term_floor[n], term[n]);
           log_floor[n] = MAX(best_heard[n], last_term[n]);
+          WITNESS_FLOORS(n);
+          witness_lost[n] = false;
           role[n] = FOLLOWER
        :: else -> log_floor[n] = MIN(log_floor[n], best_heard[n])
        fi;
        clear_round(n)
      }
+#ifdef WITNESS
+  :: d_step { role[n] == RECOVERING -> witness_lost[n] = true; witness_term[n] = 0; witness_log[n] = 0 }
+  :: d_step {
+       role[n] == RECOVERING && !witness_lost[n] ->
+       term_floor[n] = witness_term[n]; log_floor[n] = witness_log[n]; role[n] = FOLLOWER;
+       clear_round(n)
+     }
+#endif
   od
 }
 
@@ -228,6 +272,7 @@ proctype Link(byte n; byte p) {
        role[n] == LEADER && IS_VOTING(p) && term[n] >= term[p] && TERM_FLOOR_ALLOWS_APPEND(p, term[n]) ->
        follow(p, term[n]);
        last_term[p] = last_term[n];
+       WITNESS_APPEND(p);
        responses[n] = responses[n] | BIT(p)
      }
   :: d_step { role[n] == LEADER && RECEIVES_ENTRIES(p) -> last_term[p] = last_term[n] }

@@ -7,6 +7,9 @@
  * incarnation number on both peers, and a gateway discards a pair of replies in which one shows that the other's relay
  * has restarted.
  *
+ * With WITNESS, a relay that had reached its floor and whose register is not rolled back knows so (RegisterWitness). It
+ * may take its floor from one other relay whose register is complete.
+ *
  * Checked: a read returns no less than any read that finished before it began, and never a tick that the shards have
  * yet to reach.
  *
@@ -21,6 +24,7 @@
  *   ONE_PEER_MERGE     the merge reads one peer
  *   STALE_HOME         home's position is read from a lagging follower
  *   ADOPT_HOME         home's position becomes the register's value in place of a floor
+ *   NO_WITNESS_CHECK   a relay takes a rolled-back register for proved
  */
 #ifndef TICKS
 #define TICKS 1
@@ -145,6 +149,7 @@ inline merge_peer(peer) {
 
 active proctype Restarts() {
   byte r, restart_count, merge_step = 4, first_peer, new_incarnation, position;
+  bool proved;
   do
   :: atomic {
        restart_count < RESTARTS && MAY_RESTART ->
@@ -154,10 +159,29 @@ active proctype Restarts() {
        choose(position, relay[r].tick); relay[r].tick = position; position = 0;
        for (i : 0 .. 2) { relay[r].incarnation[i] = 0 }
        new_incarnation = 0;
+#ifdef NO_WITNESS_CHECK
+       proved = true;
+#else
+       proved = false;
+#endif
 #ifndef NO_FLOOR
        relay[r].floor = UNKNOWN; merge_step = 0
 #endif
      }
+#ifdef WITNESS
+  :: atomic {
+       restart_count < RESTARTS && MAY_RESTART ->
+       choose(r, 2); r = (restart_count == 0 -> 0 : r);
+       restart_count++;
+       relay[r].floor = UNKNOWN; merge_step = 0; new_incarnation = 0; proved = true
+     }
+  :: atomic {
+       proved && relay[r].floor == UNKNOWN ->
+       choose(position, 1);
+       relay[r].tick = MAX(relay[r].tick, relay[(r + 1 + position) % 3].tick);
+       relay[r].floor = relay[r].tick; position = 0
+     }
+#endif
   :: atomic {
        merge_step == 0 || merge_step == 2 ->
        choose(first_peer, 1);

@@ -4,6 +4,7 @@ import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.transport.tls.SecurityDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,6 +58,17 @@ public final class NodeProcess {
                     SecurityDirectory.resolveSettings(configFile, config, spec).values());
             if (forceRecovery) {
                 values.put(RecoveryOverride.FORCE_RECOVERY.key(), "true");
+            }
+            try {
+                values.put(
+                        WitnessDirectory.PATH.key(),
+                        WitnessDirectory.createDirectory(config.clusterId(), spec.name())
+                                .toString());
+            } catch (IOException e) {
+                LOGGER.warn(
+                        "Node [{}] has no witness, so each restart needs every log node or relay: {}",
+                        spec.name(),
+                        e.toString());
             }
             Node node = new Node();
             node.start(

@@ -142,6 +142,34 @@ class NodeFailureIT {
         processes.getEndpoints().nodes().keySet().forEach(node -> processes.startNode(node, false));
     }
 
+    @Test
+    void resumesWithTwoOfThreeLogNodesAndRelays() throws IOException {
+        List<String> deadNodes = List.of(
+                processes.getTopology().listLogNodes().getFirst(),
+                processes.getTopology().listVotingRelays(REMOTE).getFirst());
+        cluster.createIndex("majority", "{}");
+        cluster.execute(REMOTE, "PUT", "/majority/_doc/1?refresh", "{}");
+        processes.cutRegion(REMOTE);
+        processes.getEndpoints().nodes().keySet().forEach(processes::killNode);
+        processes.getEndpoints().nodes().keySet().stream()
+                .filter(node -> !deadNodes.contains(node))
+                .forEach(node -> processes.startNode(node, false));
+        try {
+            cluster.executeWithRetries(HOME, "PUT", "/majority/_doc/2?refresh", "{}");
+            assertThat(cluster.executeWithRetries(HOME, "GET", "/majority/_count", "")
+                            .required("count")
+                            .asInt())
+                    .isEqualTo(2);
+            assertThat(cluster.executeWithRetries(REMOTE, "GET", "/majority/_count", "")
+                            .required("count")
+                            .asInt())
+                    .isEqualTo(1);
+        } finally {
+            processes.heal();
+            deadNodes.forEach(node -> processes.startNode(node, false));
+        }
+    }
+
     private void restartNode(String node, boolean wipe) {
         processes.killNode(node);
         load.awaitProgress();

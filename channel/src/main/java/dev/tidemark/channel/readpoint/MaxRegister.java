@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One relay's part of the max-register, with its restart rule (I9). Any disk may be an old copy, so after every start
  * the register answers only at or above a floor that covers all points published before. The floor comes from merging
- * both other registers, or from home's commit position.
+ * both other registers, or from home's commit position. A relay whose {@link RegisterWitness} proves its disk current needs
+ * only one other register, which must be complete too.
  *
  * <p>A relay that replaces another stores the new voting set on two relays of the old set, so that no old majority can
  * publish a point any more. These are both peers, whose replies then disqualify the leaving relay's; or one peer and
@@ -51,6 +52,7 @@ final class MaxRegister {
     private final RoleContext context;
     private final String localNode;
     private final RegisterStore store;
+    private final RegisterWitness witness;
     private final FreshnessTracker freshness;
     private final LaggingReplicaCache laggingReplicas;
     private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
@@ -77,6 +79,7 @@ final class MaxRegister {
     MaxRegister(
             RoleContext context,
             Disk disk,
+            @Nullable Disk witnessDisk,
             Executor diskExecutor,
             FreshnessTracker freshness,
             LaggingReplicaCache laggingReplicas) {
@@ -86,6 +89,7 @@ final class MaxRegister {
         this.laggingReplicas = laggingReplicas;
         forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
         store = new RegisterStore(disk, diskExecutor, context.loop(), this::pollWaitingRequests);
+        witness = new RegisterWitness(witnessDisk, store.getDurableState());
     }
 
     void start() {
@@ -158,6 +162,7 @@ final class MaxRegister {
             leaveVersion = votingSet.version();
             leaveFloorSeqNo = floorSeqNo;
             handoverNanos = null;
+            witness.discardProof();
             // A floor covers only the points that were published before it was taken, or while this relay voted.
             floorSeqNo = UNKNOWN_SEQ_NO;
             mergedSeqNo = -1;
@@ -265,14 +270,19 @@ final class MaxRegister {
         }
     }
 
+    /** Every reply comes from here, so the witness has each state before another node does. */
     private RegisterValue readValue() {
         RegisterState state = store.getDurableState();
+        boolean hasReachedFloor = hasReachedFloor()
+                && state.votingSet().findVoter(localNode).equals(getVotingSet().findVoter(localNode));
+        witness.recordState(state, hasReachedFloor);
         return new RegisterValue(
                 localNode,
                 state.tick(),
                 state.incarnations(),
                 getVotingSet(),
                 !state.voted(),
+                hasReachedFloor || witness.hasProof(),
                 freshness.findLagNanos(state.tick()),
                 store.findCatalog(state.tick().catalogSeqNo())
                         .map(catalog -> laggingReplicas.listReplicas(state.tick(), catalog))
@@ -308,6 +318,7 @@ final class MaxRegister {
                                 return;
                             }
                             if (failure != null) {
+                                maybeRecoverFromWitness(values);
                                 maybeForceRecovery(peer, values);
                                 context.loop().schedule(MERGE_RETRY_DELAY, () -> mergePeer(peer, request, values));
                             } else if (values.size()
@@ -370,6 +381,14 @@ final class MaxRegister {
         // Two empty registers may be the majority that held the point. Then only home can bound it.
         if (values.stream().filter(RegisterValue::empty).count() < 2) {
             lowerFloor(mergedSeqNo);
+        }
+    }
+
+    /** Two complete registers include every published point, because each was confirmed by two of the three. */
+    private void maybeRecoverFromWitness(List<RegisterValue> values) {
+        if (witness.hasProof()
+                && values.stream().filter(RegisterValue::complete).count() >= 2) {
+            lowerFloor(store.getPendingState().tick().seqNo());
         }
     }
 

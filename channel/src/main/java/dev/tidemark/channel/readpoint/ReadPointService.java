@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,7 +78,12 @@ public final class ReadPointService implements RelayObserver {
     private long homeReseedSeqNo;
 
     private ReadPointService(
-            RoleContext context, Disk disk, Executor diskExecutor, HomeClient home, Supplier<LinkStatus> linkStatus) {
+            RoleContext context,
+            Disk disk,
+            @Nullable Disk witnessDisk,
+            Executor diskExecutor,
+            HomeClient home,
+            Supplier<LinkStatus> linkStatus) {
         this.context = context;
         this.loop = context.loop();
         this.region = context.node().region();
@@ -88,7 +94,7 @@ public final class ReadPointService implements RelayObserver {
         freshness = new FreshnessTracker(loop);
         replicas = new ReplicaTable(loop);
         laggingReplicas = new LaggingReplicaCache(region, replicas::getLiveReplicasByNode);
-        register = new MaxRegister(context, disk, diskExecutor, freshness, laggingReplicas);
+        register = new MaxRegister(context, disk, witnessDisk, diskExecutor, freshness, laggingReplicas);
         store = register.getStore();
         readiness = new ReadinessMonitor(context);
         exchangeClient = new ExchangeClient(context);
@@ -100,8 +106,13 @@ public final class ReadPointService implements RelayObserver {
      * Reads {@code disk} and starts the timers. {@code linkStatus} is called on the loop, never before this returns.
      */
     public static ReadPointService start(
-            RoleContext context, Disk disk, Executor diskExecutor, HomeClient home, Supplier<LinkStatus> linkStatus) {
-        ReadPointService service = new ReadPointService(context, disk, diskExecutor, home, linkStatus);
+            RoleContext context,
+            Disk disk,
+            @Nullable Disk witnessDisk,
+            Executor diskExecutor,
+            HomeClient home,
+            Supplier<LinkStatus> linkStatus) {
+        ReadPointService service = new ReadPointService(context, disk, witnessDisk, diskExecutor, home, linkStatus);
         context.endpoint()
                 .onRequest(
                         ReadinessProbe.class,

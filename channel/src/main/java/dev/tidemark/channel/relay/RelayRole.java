@@ -10,6 +10,7 @@ import dev.tidemark.channel.uplink.RoutingHomeClient;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.FileDisk;
+import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -47,7 +48,13 @@ public final class RelayRole implements AutoCloseable {
                 new FileDisk(directory.resolve("log")),
                 logExecutor,
                 (home, status) -> new QueuedRelayObserver(
-                        ReadPointService.start(readPointContext, registerDisk, registerExecutor, home, status),
+                        ReadPointService.start(
+                                readPointContext,
+                                registerDisk,
+                                WitnessDirectory.openDisk(readPointContext.settings()),
+                                registerExecutor,
+                                home,
+                                status),
                         readPointContext.loop()));
         role.closed.thenRun(logExecutor::shutdown).thenRun(registerExecutor::shutdown);
         return role;

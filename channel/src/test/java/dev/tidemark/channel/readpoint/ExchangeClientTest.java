@@ -62,7 +62,7 @@ class ExchangeClientTest {
             candidates.add(request.candidate());
             Tick value = Tick.selectNewer(request.candidate(), SimulatedRegion.createTick(tickNumber));
             return CompletableFuture.completedFuture(
-                    new RegisterValue(relay, value, incarnations, VotingSet.UNKNOWN, false, null, List.of()));
+                    new RegisterValue(relay, value, incarnations, VotingSet.UNKNOWN, false, true, null, List.of()));
         });
         return candidates;
     }

@@ -37,6 +37,7 @@ class RelayReplacementTest {
     private static final Settings FORCED = new Settings(Map.of(RecoveryOverride.FORCE_RECOVERY.key(), "true"));
 
     private SimulatedRegion region;
+    private boolean hasWitnesses;
     private Catalog outdatedCatalog;
     private final Map<String, SimulatedDisk> disks = new HashMap<>();
     private final List<String> violations = new ArrayList<>();
@@ -154,6 +155,25 @@ class RelayReplacementTest {
         assertThat(violations).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesReadsInACutOffRegionOnlyIfTwoWitnessesProveTheirDisksCurrent(boolean rolledBack) {
+        hasWitnesses = true;
+        startRegion(3);
+        SimulatedDisk oldDisk = disks.get("relay-2").copyAfterPowerLoss(region.simulation.getRandom());
+        region.network.getProcess("relay-1").kill();
+        assertThat(countReads(Duration.ofSeconds(3))).isPositive();
+        region.connected = false;
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            restartRelay("relay-2", rolledBack ? oldDisk : disks.get("relay-2"), Settings.DEFAULTS);
+            restartRelay("relay-3", disks.get("relay-3"), Settings.DEFAULTS);
+            region.simulation.runFor(Duration.ofSeconds(1));
+            assertThat(countReads(Duration.ofSeconds(3)) == 0).isEqualTo(rolledBack);
+        }
+        assertThat(violations).isEmpty();
+    }
+
     @Test
     void returnsToAnEarlierVotingSetThatAReseedRenews() {
         startRegion(4);
@@ -172,6 +192,9 @@ class RelayReplacementTest {
 
     private void startRegion(long seed) {
         region = new SimulatedRegion(seed);
+        if (hasWitnesses) {
+            ALL_RELAYS.forEach(relay -> region.witnessDisks.put(relay, new SimulatedDisk()));
+        }
         outdatedCatalog = region.catalog;
         ALL_RELAYS.forEach(relay -> restartRelay(relay, new SimulatedDisk(), Settings.DEFAULTS));
         GATEWAYS.forEach(this::startReads);

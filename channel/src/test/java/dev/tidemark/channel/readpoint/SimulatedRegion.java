@@ -27,6 +27,7 @@ import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,9 @@ final class SimulatedRegion {
     static final ShardId SHARD = new ShardId(1, 1, 0);
 
     final Simulation simulation;
+    /** The relays without an entry have no witness. */
+    final Map<String, SimulatedDisk> witnessDisks = new HashMap<>();
+
     final SimulatedNetwork network;
     Catalog catalog;
 
@@ -144,6 +148,7 @@ final class SimulatedRegion {
         ReadPointService service = ReadPointService.start(
                 context,
                 disk,
+                witnessDisks.get(name),
                 task -> context.loop()
                         .schedule(Duration.ofMillis(context.random().nextInt(8)), task),
                 createHomeClient(context),

@@ -208,7 +208,7 @@ final class SimulatedReadRegion {
                         Exchange.class,
                         relay.loop(),
                         (_, _) -> CompletableFuture.completedFuture(new RegisterValue(
-                                name, point, Map.of(), VotingSet.UNKNOWN, false, 0L, listLaggingReplicas())));
+                                name, point, Map.of(), VotingSet.UNKNOWN, false, true, 0L, listLaggingReplicas())));
     }
 
     private List<LaggingReplica> listLaggingReplicas() {

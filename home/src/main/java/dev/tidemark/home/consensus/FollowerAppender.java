@@ -21,6 +21,9 @@ final class FollowerAppender extends GrpcLogAppender {
         void onStopped(FollowerInfo follower);
 
         void onUnreadableEntry(RaftLogIOException failure);
+
+        /** A request is about to reveal the commit index. */
+        void onRequestCreated();
     }
 
     /** Ratis loses a signal that arrives just before the wait, which would delay an entry to the next heartbeat. */
@@ -139,6 +142,7 @@ final class FollowerAppender extends GrpcLogAppender {
         if (request.getEntriesCount() > 0) {
             window.recordRequest(callId, sentEntriesNanos);
         }
+        observer.onRequestCreated();
         return limitSize(request, window.isProbing() ? 0 : MAX_REQUEST_BYTES);
     }
 

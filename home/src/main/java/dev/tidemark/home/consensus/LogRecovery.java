@@ -17,13 +17,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides how a started log node may take part in Raft; {@code models/log_restart.pml} checks the rule. An old disk
- * looks like a current one, so the node has two safe choices:
+ * looks like a current one, so the node has three safe choices:
  *
  * <ul>
  *   <li>Keep its member id, after hearing from <em>every</em> member twice. Each vote and acknowledgement that it may have
  *       forgotten was given to one of them, so their terms and logs bound its promises. A majority does not: the
  *       candidate that holds a forgotten vote may be outside it.
  *   <li>Take a new id, which a working leader then swaps in. The old id has crashed for good, as Raft permits.
+ *   <li>Keep its member id, with the floors of its {@link MemberWitness}. This is the last resort, because a witness
+ *       lacks the promises that the member has made on another machine.
  * </ul>
  *
  * <p>Confined to the context's event loop.
@@ -43,11 +45,14 @@ final class LogRecovery {
 
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+    private static final Duration WITNESS_DELAY = Duration.ofSeconds(1);
     private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final RoleContext context;
     private final EventLoop loop;
     private final boolean forced;
+    private final @Nullable Floors witnessFloors;
+    private final long startNanos;
     private final Listener listener;
     private final Set<String> reportedNodes = new TreeSet<>();
     private @Nullable Floors firstRoundFloors;
@@ -55,17 +60,20 @@ final class LogRecovery {
     private long lastWarningNanos;
     private boolean stopped;
 
-    private LogRecovery(RoleContext context, boolean forced, Listener listener) {
+    private LogRecovery(RoleContext context, boolean forced, @Nullable Floors witnessFloors, Listener listener) {
         this.context = context;
         this.loop = context.loop();
         this.forced = forced;
+        this.witnessFloors = witnessFloors;
+        this.startNanos = loop.getNanoTime();
         this.listener = listener;
         this.lastWarningNanos = loop.getNanoTime();
     }
 
     /** Starts the first round. For {@code forced}, see {@link RecoveryOverride#FORCE_RECOVERY}. */
-    static LogRecovery startRounds(RoleContext context, boolean forced, Listener listener) {
-        LogRecovery recovery = new LogRecovery(context, forced, listener);
+    static LogRecovery startRounds(
+            RoleContext context, boolean forced, @Nullable Floors witnessFloors, Listener listener) {
+        LogRecovery recovery = new LogRecovery(context, forced, witnessFloors, listener);
         recovery.startRound();
         return recovery;
     }
@@ -160,6 +168,13 @@ final class LogRecovery {
             LOG.debug("keeps the floors {}: {} did not answer", floors, silentNodes);
         } else if (leader.isPresent()) {
             joinLeader(leader.get(), true);
+        } else if (witnessFloors != null
+                && loop.getNanoTime() - startNanos >= WITNESS_DELAY.toNanos()
+                && 2 * answers.size() > memberNodes.size()) {
+            LOG.info("recovering from the witness, because not every log node answers");
+            floors = witnessFloors;
+            firstRoundFloors = null;
+            listener.resumeMember(floors);
         } else if (forced && 2 * silentNodes.size() < memberNodes.size()) {
             LOG.warn("recovery is forced without an answer from {}; the local disk is assumed current", silentNodes);
             acceptCompleteRound(answers);

@@ -6,6 +6,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -27,12 +28,14 @@ final class MemberGuard {
 
     private final RaftPeerId peerId;
     private final RaftGroupId groupId;
+    private final MemberWitness witness;
     private volatile @Nullable Floors floors;
     private volatile long contactNanos = System.nanoTime();
     private volatile @Nullable LeaderCommit leaderCommit;
     private volatile CompletableFuture<?> previousAppends = CompletableFuture.completedFuture(null);
 
-    MemberGuard(RaftPeerId peerId, RaftGroupId groupId) {
+    MemberGuard(RaftPeerId peerId, RaftGroupId groupId, MemberWitness witness) {
+        this.witness = witness;
         this.peerId = peerId;
         this.groupId = groupId;
     }
@@ -70,6 +73,9 @@ final class MemberGuard {
         if (request.getPreVote() ? !current.allowsPreVote(log) : !current.allowsVote(request.getCandidateTerm(), log)) {
             throw new ServerNotReadyException(peerId + " may have promised " + current + " before its restart; the"
                     + " candidate has term " + request.getCandidateTerm() + " and log " + log);
+        }
+        if (!request.getPreVote()) {
+            witness.recordPromise(request.getCandidateTerm(), LogPosition.NONE);
         }
     }
 
@@ -115,6 +121,7 @@ final class MemberGuard {
         }
         contactNanos = System.nanoTime();
         recordLeaderCommit(request);
+        witness.recordPromise(request.getLeaderTerm(), LogPosition.NONE);
         // Without a previous entry, Ratis would commit a local entry that it has not matched against the leader's.
         CompletableFuture<AppendEntriesReplyProto> reply = server.appendEntriesAsync(
                 request.hasPreviousLog()
@@ -126,7 +133,16 @@ final class MemberGuard {
             return reply;
         }
         // Ratis acknowledges a resent entry at once, although the first copy may not be synced yet.
-        CompletableFuture<AppendEntriesReplyProto> syncedReply = previousAppends.thenCompose(_ -> reply);
+        CompletableFuture<AppendEntriesReplyProto> syncedReply = previousAppends
+                .thenCompose(_ -> reply)
+                .thenApply(result -> {
+                    if (result.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+                        LogEntryProto last = request.getEntries(request.getEntriesCount() - 1);
+                        witness.recordPromise(
+                                request.getLeaderTerm(), new LogPosition(last.getTerm(), last.getIndex()));
+                    }
+                    return result;
+                });
         previousAppends = syncedReply;
         return syncedReply;
     }

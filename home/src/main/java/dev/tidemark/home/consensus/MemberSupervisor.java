@@ -42,6 +42,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private final StateMachineDriver driver;
     private final EventLoop downloadLoop;
     private final LogRetention retention;
+    private final MemberWitness witness;
     private final LeaderMaintenance leaderMaintenance;
 
     /** At most one of these two is set. With neither, the node cannot report its status. */
@@ -62,6 +63,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         this.storage = storage;
         this.driver = driver;
         this.downloadLoop = downloadLoop;
+        this.witness = new MemberWitness(context.settings());
         this.retention = LogRetention.fromSettings(context.settings());
         this.leaderMaintenance = new LeaderMaintenance(context, driver);
         this.forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
@@ -136,6 +138,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             storage.writeIdentity(identity);
             forced = false;
             catchUpTarget = leaderPosition;
+            witness.startRecording(identity, Floors.NONE);
             startServer(identity).admitMember(Floors.NONE);
         });
     }
@@ -146,6 +149,9 @@ final class MemberSupervisor implements LogRecovery.Listener {
         LOG.info("member {} resumes with {}", current.getIdentity().id(), floors);
         forced = false;
         catchUpTarget = floors.log();
+        if (current.getFloors() == null) {
+            witness.startRecording(current.getIdentity(), floors);
+        }
         current.admitMember(floors);
     }
 
@@ -162,7 +168,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
         } else {
             startServer(identity);
         }
-        recovery = LogRecovery.startRounds(context, forced, this);
+        recovery = LogRecovery.startRounds(
+                context, forced, witness.findFloors(identity).orElse(null), this);
     }
 
     private MemberIdentity loadIdentity() throws IOException {
@@ -187,7 +194,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     private RatisMember startServer(MemberIdentity identity) throws IOException {
-        RatisMember started = new RatisMember(context, identity, storage, driver, this::fetchCheckpoint);
+        RatisMember started = new RatisMember(context, identity, storage, driver, witness, this::fetchCheckpoint);
         try {
             started.startServer();
         } catch (IOException | IllegalStateException | CompletionException | ExitUtils.ExitException e) {

@@ -65,6 +65,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     private final LogStorage storage;
     private final StateMachineDriver driver;
     private final CheckpointFetcher checkpointFetcher;
+    private final MemberWitness witness;
     private final MemberGuard guard;
     private final LeaderWatchdog watchdog;
     private final CommitLagTracker lagTracker;
@@ -86,8 +87,10 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
             MemberIdentity identity,
             LogStorage storage,
             StateMachineDriver driver,
+            MemberWitness witness,
             CheckpointFetcher checkpointFetcher)
             throws IOException {
+        this.witness = witness;
         this.context = context;
         this.identity = identity;
         this.group = Objects.requireNonNull(identity.group());
@@ -108,7 +111,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
         RaftPeerId peerId = RaftPeerId.valueOf(identity.id().toString());
         RaftGroupId groupId = RaftGroupId.valueOf(group.id());
-        guard = new MemberGuard(peerId, groupId);
+        guard = new MemberGuard(peerId, groupId, witness);
         watchdog = new LeaderWatchdog(context);
         lagTracker = new CommitLagTracker(context.settings().get(ConsensusSettings.ELECTION_TIMEOUT));
         stateMachine = new RatisStateMachine(driver, durablePosition, this);
@@ -326,6 +329,22 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     @Override
     public void onStopped(FollowerInfo follower) {
         followers.remove(follower);
+    }
+
+    @Override
+    public void onEntryCommitted(LogPosition position) {
+        witness.recordPromise(position.term(), position);
+    }
+
+    /** The leader's own log counts toward a commit, which followers may apply before the leader does. */
+    @Override
+    public void onRequestCreated() {
+        RaftLog log = division.getRaftLog();
+        long commitIndex = log.getLastCommittedIndex();
+        TermIndex committed = commitIndex > driver.getAppliedPosition().index() ? log.getTermIndex(commitIndex) : null;
+        if (committed != null) {
+            onEntryCommitted(new LogPosition(committed.getTerm(), committed.getIndex()));
+        }
     }
 
     @Override

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class RatisStateMachine extends BaseStateMachine {
     /** The events that the adapter cannot handle itself. Called on Ratis's threads, with its locks held. */
     interface Listener {
+        /** The entry at {@code position} is about to be applied. */
+        void onEntryCommitted(LogPosition position);
+
         void onConfigurationApplied(LogEntryProto entry);
 
         /** The future fails if the copy does. On success the server is restarted, so it never completes. */
@@ -94,14 +97,18 @@ final class RatisStateMachine extends BaseStateMachine {
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         byte[] payload = entry.getStateMachineLogEntry().getLogData().toByteArray();
-        driver.applyEntry(new LogPosition(entry.getTerm(), entry.getIndex()), payload, true);
+        LogPosition position = new LogPosition(entry.getTerm(), entry.getIndex());
+        listener.onEntryCommitted(position);
+        driver.applyEntry(position, payload, true);
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
-        driver.applyEntry(new LogPosition(term, index), NO_PAYLOAD, false);
+        LogPosition position = new LogPosition(term, index);
+        listener.onEntryCommitted(position);
+        driver.applyEntry(position, NO_PAYLOAD, false);
         updateLastAppliedTermIndex(term, index);
         DivisionInfo info = getInfo();
         if (info.isLeaderReady() && info.getCurrentTerm() == term) {

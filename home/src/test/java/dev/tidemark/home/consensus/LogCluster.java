@@ -8,6 +8,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.home.TestPorts;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.transport.Address;
@@ -46,6 +47,8 @@ final class LogCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     final Map<String, String> settings = new HashMap<>();
+
+    boolean hasWitnesses;
 
     private final Path directory;
     private final List<NodeSpec> specs = new ArrayList<>();
@@ -105,10 +108,15 @@ final class LogCluster implements AutoCloseable {
         InProcessEndpoint endpoint = new InProcessEndpoint(
                 new Address(name, Role.LOG),
                 peer -> Optional.ofNullable(endpoints.get(peer)).filter(_ -> isReachable(name, peer)));
+        Map<String, String> nodeSettings = new HashMap<>(settings);
+        if (hasWitnesses) {
+            nodeSettings.put(
+                    WitnessDirectory.PATH.key(), getDirectory(name + "-witness").toString());
+        }
         RoleContext context = new RoleContext(
                 createSpec(name, port),
                 new Membership(getTopology()),
-                new Settings(Map.copyOf(settings)),
+                new Settings(nodeSettings),
                 endpoint,
                 roleLoop,
                 new SplittableRandom(1),

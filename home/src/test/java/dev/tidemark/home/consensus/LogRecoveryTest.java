@@ -152,7 +152,7 @@ class LogRecoveryTest {
         }
 
         List<Object> startRecovery(int node, boolean forced) {
-            LogRecovery.startRounds(Objects.requireNonNull(contexts.get(node)), forced, this);
+            LogRecovery.startRounds(Objects.requireNonNull(contexts.get(node)), forced, null, this);
             return runRounds();
         }
 

@@ -15,16 +15,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restarts with old and empty disks. */
 @Execution(ExecutionMode.CONCURRENT)
 class LogRestartTest {
     /** Plain Raft elects one of the two nodes that lack the writes, and loses them. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void waitsForTheOnlyHolderOfAcknowledgedWrites(boolean wiped, @TempDir Path directory) throws IOException {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void waitsForTheOnlyHolderOfAcknowledgedWrites(boolean wiped, boolean hasWitnesses, @TempDir Path directory)
+            throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.hasWitnesses = hasWitnesses;
             cluster.startAll();
             cluster.assertConverged();
             String forgetful = cluster.listFollowers().get(0);
@@ -141,6 +143,56 @@ class LogRestartTest {
             cluster.killNode("log1");
             cluster.settings.put(RecoveryOverride.FORCE_RECOVERY.key(), "true");
             cluster.startNode("log1");
+            cluster.assertConverged();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 2", "5, 3", "5, 4"})
+    void resumesFromTheWitnessesOfAMajority(int nodeCount, int restartedCount, @TempDir Path directory)
+            throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, nodeCount)) {
+            cluster.hasWitnesses = true;
+            cluster.startAll();
+            cluster.writeValues(100, 8);
+            cluster.killAll();
+            for (int i = 0; i < restartedCount; i++) {
+                cluster.startNode("log" + i);
+            }
+            cluster.assertConverged();
+
+            String leader = cluster.awaitLeader().name();
+            cluster.killNode(leader);
+            cluster.startNode(leader);
+            cluster.assertConverged();
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+
+    /** The leader's own log was part of the majority for the writes. */
+    @Test
+    void waitsForTheOnlyHolderAfterTheLeadersDiskIsRolledBack(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.hasWitnesses = true;
+            cluster.startAll();
+            cluster.assertConverged();
+            for (Node node : cluster.listNodes()) {
+                cluster.copyDisk(node.name(), node.name() + "-backup");
+            }
+            String lagging = cluster.listFollowers().getFirst();
+            cluster.isolateNode(lagging);
+            cluster.writeValues(100, 8);
+            String leader = cluster.awaitLeader().name();
+            cluster.killAll();
+            cluster.copyDisk(leader + "-backup", leader);
+            cluster.startNode(leader);
+            cluster.startNode(lagging);
+            await().until(() -> cluster.getStatus(leader).activity() != Activity.INACTIVE
+                    && cluster.getStatus(lagging).activity() != Activity.INACTIVE);
+
+            assertRemainsTrue(() -> cluster.findLeader().isEmpty());
+            cluster.startAll();
             cluster.assertConverged();
         }
     }

@@ -3,6 +3,7 @@ package dev.tidemark.home.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.config.Settings;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -24,7 +25,8 @@ class MemberGuardTest {
     private static final RaftGroupId GROUP_ID = RaftGroupId.randomId();
     private static final Floors FLOORS = new Floors(5, new LogPosition(4, 100));
 
-    private final MemberGuard guard = new MemberGuard(RaftPeerId.valueOf("log0_new"), GROUP_ID);
+    private final MemberGuard guard =
+            new MemberGuard(RaftPeerId.valueOf("log0_new"), GROUP_ID, new MemberWitness(Settings.DEFAULTS));
     private final List<AppendEntriesRequestProto> forwardedRequests = new ArrayList<>();
     private final List<CompletableFuture<AppendEntriesReplyProto>> serverReplies = new ArrayList<>();
     private final RaftServer server = (RaftServer) Proxy.newProxyInstance(

@@ -6,6 +6,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.client.RestClient;
@@ -276,6 +277,18 @@ public final class LocalCluster implements AutoCloseable {
     public void close() {
         stopNodes();
         killProcesses();
+        directory
+                .findState()
+                .ifPresent(state ->
+                        state.topology().nodes().forEach(node -> deleteWitness(state.clusterId(), node.name())));
+    }
+
+    private static void deleteWitness(String clusterId, String node) {
+        try {
+            IOUtils.rm(WitnessDirectory.resolvePath(clusterId, node));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Sends SIGTERM to the nodes, and SIGKILL to those that do not end in time. */

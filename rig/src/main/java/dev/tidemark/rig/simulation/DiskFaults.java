@@ -35,6 +35,7 @@ final class DiskFaults {
     }
 
     void cutPower(SimulatedNode node) {
+        node.clearWitness();
         node.killProcess(node.getDisks().copyAfterPowerLoss(random));
     }
 

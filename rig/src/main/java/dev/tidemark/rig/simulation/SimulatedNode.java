@@ -13,6 +13,7 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.TopologyGossip;
+import dev.tidemark.transport.simulation.SimulatedDisk;
 import dev.tidemark.transport.simulation.Simulation;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -25,6 +26,7 @@ final class SimulatedNode {
     private final SimulatedCluster cluster;
     private final NodeSpec spec;
     private NodeDisks disks;
+    private SimulatedDisk witnessDisk = new SimulatedDisk();
     private boolean slowDisk;
     private @Nullable RelayRole relay;
     private @Nullable IndexNode index;
@@ -66,6 +68,11 @@ final class SimulatedNode {
 
     Optional<GatewayNode> findGateway() {
         return Optional.ofNullable(gateway);
+    }
+
+    /** Empties the shared memory, as a reboot does. */
+    void clearWitness() {
+        witnessDisk = new SimulatedDisk();
     }
 
     /** Kills the process. The next one starts on {@code remainingDisks}. */
@@ -111,7 +118,7 @@ final class SimulatedNode {
                 (home, link) -> new CheckedObserver(
                         spec,
                         new QueuedRelayObserver(
-                                ReadPointService.start(context, disks.register, diskExecutor, home, link),
+                                ReadPointService.start(context, disks.register, witnessDisk, diskExecutor, home, link),
                                 context.loop()),
                         cluster.getCheckers()));
     }

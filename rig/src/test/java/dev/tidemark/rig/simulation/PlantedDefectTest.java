@@ -113,6 +113,7 @@ class PlantedDefectTest {
                                 value.incarnations(),
                                 value.votingSet(),
                                 false,
+                                value.complete(),
                                 null,
                                 List.of())
                         : value);
@@ -165,6 +166,7 @@ class PlantedDefectTest {
                             value.incarnations(),
                             value.votingSet(),
                             value.empty(),
+                            value.complete(),
                             null,
                             List.of())
                     : message;

@@ -1,0 +1,55 @@
+package dev.tidemark.core.runtime;
+
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One record in a {@link WitnessDirectory}. It is either the last one written or absent. Not thread-safe. */
+public final class WitnessFile<T> {
+    private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
+    private static final int FORMAT_VERSION = 1;
+
+    private final @Nullable StateFile<T> file;
+    private @Nullable T value;
+    private boolean failing;
+
+    /** Without a {@code disk}, the record lasts only as long as this object. */
+    public WitnessFile(@Nullable Disk disk, String name, Class<T> type) {
+        file = disk == null ? null : new StateFile<>(disk, name, FORMAT_VERSION, type);
+        try {
+            value = file == null ? null : file.readValue().orElse(null);
+        } catch (StateFile.CorruptFileException e) {
+            LOG.warn("ignoring a witness: {}", e.getMessage());
+        }
+    }
+
+    public @Nullable T getValue() {
+        return value;
+    }
+
+    /** Stores {@code newValue}, or deletes the file if that is null or cannot be stored. Throws if it can do neither. */
+    public void setValue(@Nullable T newValue) {
+        if (file != null
+                && !Objects.equals(value, newValue)
+                && (newValue == null || !tryWriteValue(file, newValue))
+                && file.disk().readFile(file.name()).isPresent()) {
+            file.disk().deleteFile(file.name());
+        }
+        value = newValue;
+    }
+
+    private boolean tryWriteValue(StateFile<T> target, T newValue) {
+        try {
+            target.writeValue(newValue);
+            failing = false;
+        } catch (UncheckedIOException e) {
+            if (!failing) {
+                LOG.warn("cannot write a witness, so a restart needs every peer: {}", e.getMessage());
+            }
+            failing = true;
+        }
+        return !failing;
+    }
+}
