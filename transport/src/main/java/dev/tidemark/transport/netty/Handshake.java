@@ -24,17 +24,21 @@ import org.jspecify.annotations.Nullable;
  */
 record Handshake(String clusterId, String sourceNode, String destinationNode, Lane lane) {
     static final Duration TIMEOUT = Duration.ofSeconds(3);
-    private static final String PROTOCOL = "tidemark/5";
+    private static final int FIELD_COUNT = 5;
 
     String toText() {
-        return String.join(" ", PROTOCOL, clusterId, sourceNode, destinationNode, lane.name());
+        return String.join(" ", ProtocolVersions.CURRENT.toText(), clusterId, sourceNode, destinationNode, lane.name());
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code text} is meant for this cluster and node. */
     static Handshake parseAndVerify(String text, String clusterId, String localNode) {
         String[] fields = text.split(" ", -1);
-        requireEqual("protocol", PROTOCOL, fields[0]);
-        requireEqual("field count", "5", Integer.toString(fields.length));
+        ProtocolVersions.CURRENT.checkCompatible(fields[0]);
+        // A later release may append fields.
+        if (fields.length < FIELD_COUNT) {
+            throw new IllegalArgumentException(
+                    "field count mismatch: expected " + FIELD_COUNT + ", got " + fields.length);
+        }
         requireEqual("cluster id", clusterId, fields[1]);
         requireEqual("node name", localNode, fields[3]);
         return new Handshake(fields[1], fields[2], fields[3], Lane.valueOf(fields[4]));

@@ -3,6 +3,7 @@ package dev.tidemark.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIllegalArgumentException;
 
 import dev.tidemark.core.config.Role;
 import dev.tidemark.transport.Address;
@@ -23,6 +24,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FrameCodecTest {
     @Property(tries = 300)
@@ -70,6 +73,21 @@ class FrameCodecTest {
                 .isThrownBy(() -> Handshake.parseAndVerify(handshake.toText(), clusterId + "x", node));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Handshake.parseAndVerify(handshake.toText(), clusterId, node + "x"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "tidemark/6/6-6, true",
+        "tidemark/5/5-6, true",
+        "tidemark/7/6-7, true",
+        "tidemark/5/5-5, false",
+        "tidemark/7/7-7, false",
+        "tidemark/8/6-8, false",
+        "tidemark/4, false"
+    })
+    void acceptsAPeerOnlyIfEachReadsWhatTheOtherWrites(String peerText, boolean accepted) {
+        assertThat(catchIllegalArgumentException(() -> new ProtocolVersions(6, 5, 7).checkCompatible(peerText)) == null)
+                .isEqualTo(accepted);
     }
 
     @Provide
