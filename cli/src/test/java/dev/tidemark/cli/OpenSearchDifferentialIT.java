@@ -67,7 +67,7 @@ class OpenSearchDifferentialIT {
         try (var process = new OpenSearchProcess(
                         Path.of(System.getenv("TIDEMARK_OPENSEARCH_HOME")),
                         reportDirectory.resolve("opensearch.log"),
-                        Map.of(),
+                        Map.of("search.max_aggregation_rewrite_filters", "0"),
                         List.of("-Xmx1g"));
                 var cluster = TestCluster.start(
                         "differential",

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 
 /** Generates date formats, and dates in a given format. */
 record DateGenerator(RandomJson random) {
+    private static final Locale ISO_WEEK_LOCALE = Locale.of("", "DE");
     private static final List<String> OPTIONAL_TIME_PATTERNS = List.of(
             "uuuu-MM-dd'T'HH:mm:ss.SSSXXX",
             "uuuu-MM-dd'T'HH:mm:ssXXX",
@@ -80,8 +81,9 @@ record DateGenerator(RandomJson random) {
         Instant time = createInstant();
         if (alternative.startsWith("epoch_")) {
             long number = alternative.equals("epoch_second") ? time.getEpochSecond() : time.toEpochMilli();
-            // After an ISO format, OpenSearch takes a negative number for a year, and overflows.
-            number = format.contains("||") ? Math.abs(number) : number;
+            // After an ISO format, OpenSearch takes a negative number for a year, and overflows. It rounds negative
+            // milliseconds down in an upper bound.
+            number = Math.abs(number);
             return random.pickOne(number, Long.toString(number));
         }
         String pattern = random.pickElement(
@@ -90,7 +92,7 @@ record DateGenerator(RandomJson random) {
             pattern = pattern.replace("-MM", "-M").replace("-dd", "-d").replace("HH:", "H:");
         }
         ZoneId zone = ZoneId.of(random.pickOne("Z", "Z", "Z", "+01:00", "-05:30", "Europe/Paris"));
-        return DateTimeFormatter.ofPattern(pattern, Locale.ROOT).format(time.atZone(zone));
+        return DateTimeFormatter.ofPattern(pattern, ISO_WEEK_LOCALE).format(time.atZone(zone));
     }
 
     /** Returns a date with operations such as {@code ||+1M/d}. */

@@ -184,7 +184,7 @@ public final class GeneratedComparison {
                     + known.explainError(responses).orElseGet(() -> {
                         ComparedResponses minimal = minimizeSearch(responses);
                         return minimal.findDifference()
-                                .flatMap(_ -> known.explainResults(minimal))
+                                .flatMap(_ -> known.explainError(minimal).or(() -> known.explainResults(minimal)))
                                 .orElseGet(() -> {
                                     addDifference(
                                             minimal.findDifference().orElse("only once: " + difference.get()),
@@ -209,6 +209,9 @@ public final class GeneratedComparison {
     }
 
     private boolean hasTotalOrder(ObjectNode search) {
+        if (search.path("sort").valueStream().anyMatch(JsonNode::isEmpty)) {
+            return false;
+        }
         return index.isScored()
                 || search.path("size").asInt(1) == 0
                 || search.path("sort")
@@ -230,7 +233,7 @@ public final class GeneratedComparison {
         String path = "/" + indexName + endpoint;
         RestResponse actual =
                 tidemark.send(RestRequest.create(method, path, body)).join();
-        RestResponse expected = KnownDifferences.exhaustsOpenSearch(actual)
+        RestResponse expected = KnownDifferences.exhaustsOpenSearch(body, actual)
                 ? null
                 : oracle.send(RestRequest.create(method, path, oracleBody).withTimeout(ORACLE_TIMEOUT))
                         .exceptionally(_ -> null)

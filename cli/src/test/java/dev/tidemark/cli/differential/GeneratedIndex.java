@@ -120,10 +120,12 @@ final class GeneratedIndex {
         return document.put(MappingGenerator.UNIQUE_FIELD, rank);
     }
 
-    /** OpenSearch loses the other points of an array that has a null or a malformed one. */
+    /** OpenSearch loses the other points of an array that has a null or a malformed one. Without doc values, it takes an empty array of points for a value. */
     private List<Object> createSourceArray(GeneratedField field) {
         return random.createList(
-                0, 4, () -> field.hasType("geo_point") ? values.createPoint() : createSourceValue(field));
+                field.hasType("geo_point") && !field.hasDocValues() ? 1 : 0,
+                4,
+                () -> field.hasType("geo_point") ? values.createPoint() : createSourceValue(field));
     }
 
     private Object createSourceValue(GeneratedField field) {

@@ -2,10 +2,12 @@ package dev.tidemark.cli.differential;
 
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.rig.client.RestResponse;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -15,8 +17,9 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
             Pattern.compile("failed to parse date field \\[([^]]* [AP]M|\\d+-W\\d+-\\d)]");
 
     /** Returns whether Tidemark has refused a histogram on which OpenSearch may add empty buckets without end. */
-    static boolean exhaustsOpenSearch(RestResponse actual) {
-        return actual.status() == 400
+    static boolean exhaustsOpenSearch(ObjectNode request, RestResponse actual) {
+        return request.findValue("histogram") != null
+                && actual.status() == 400
                 && actual.describe().matches("(?s).*(is too small for the value|too_many_buckets).*");
     }
 
@@ -26,6 +29,18 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
             return explainRejection(responses);
         }
         if (responses.expectedStatus() == 200 && responses.actualStatus() == 400) {
+            if (responses.actual().path("error").toString().contains("is not indexed")
+                    && responses.request().findValues("range").stream()
+                            .flatMap(JsonNode::valueStream)
+                            .anyMatch(bounds -> bounds.isObject()
+                                    && Stream.of("gt", "gte", "lt", "lte", "from", "to")
+                                            .noneMatch(bounds::has))) {
+                return Optional.of("range without bounds on an unsearchable field");
+            }
+            if (responses.actual().path("error").toString().contains("has no positions")
+                    && index.getDefinition().toString().contains("synonym")) {
+                return Optional.of("phrase with synonyms on a field without positions");
+            }
             return Optional.of("invalid clause beside one that matches nothing")
                     .filter(_ -> hasRejectedClause(responses));
         }
@@ -37,11 +52,32 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         if (ROUNDED_DATE_ERROR.matcher(error).find()) {
             return Optional.of("rounded date with a weekday or AM and PM");
         }
+        if (error.contains("Can only use phrase queries")
+                && responses.request().toString().contains("cross_fields")) {
+            return Optional.of("multi-word synonym in cross_fields without positions");
+        }
+        if (error.contains("without position data") && matchesAsWords(responses)) {
+            return Optional.of("phrase of one position on a field without positions");
+        }
         if (error.contains("Cannot search on field")
                 && responses.request().findValues("fields").toString().contains("*")) {
             return Optional.of("pattern that matches an unsearchable field");
         }
         return Optional.empty();
+    }
+
+    /** Returns whether Tidemark's answer is OpenSearch's for the same search without phrases. */
+    private boolean matchesAsWords(ComparedResponses responses) {
+        String words = responses
+                .request()
+                .toString()
+                .replace("\"match_phrase\"", "\"match\"")
+                .replace("\"phrase\"", "\"best_fields\"");
+        return ResponseComparison.findDifference(
+                        "",
+                        searcher.apply((ObjectNode) Json.MAPPER.readTree(words)).expected(),
+                        responses.actual())
+                .isEmpty();
     }
 
     /** Returns whether both systems reject a part of the query, and Tidemark for the same reason as the whole. */

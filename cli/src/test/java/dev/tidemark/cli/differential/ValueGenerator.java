@@ -69,7 +69,7 @@ record ValueGenerator(RandomJson random, DateGenerator dates) {
                 "",
                 "12x",
                 "1,2,3,4",
-                "2024-13-01",
+                "2024-02-x",
                 "1e400",
                 99_999_999_999L,
                 300,
