@@ -88,6 +88,19 @@ final class RebuildCommand implements Callable<Integer> {
     String cutover;
 
     @Option(
+            names = "--keep-previous",
+            paramLabel = "TIME",
+            description =
+                    "Keeps the previous generation current this long after the last cutover, such as 30m, for --rollback.")
+    @Nullable
+    String keepPrevious;
+
+    @Option(
+            names = "--dry-run",
+            description = "Lists the mapping changes and every document that would not fit, and starts nothing.")
+    boolean dryRun;
+
+    @Option(
             names = "--limit",
             paramLabel = "RATE",
             description =
@@ -110,19 +123,22 @@ final class RebuildCommand implements Callable<Integer> {
     @Option(names = "--abort", description = "Aborts the current rebuild.")
     boolean abort;
 
+    @Option(names = "--rollback", description = "Returns every region to the previous generation.")
+    boolean rollback;
+
     @Option(names = "--no-wait", description = "Returns without waiting for the rebuild.")
     boolean noWait;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         ObjectNode body = createBody();
-        long actionCount = Stream.of(!body.isEmpty(), watch, switchRegion != null, abort)
+        long actionCount = Stream.of(!body.isEmpty() || dryRun, watch, switchRegion != null, abort, rollback)
                 .filter(chosen -> chosen)
                 .count();
         if (actionCount > 1) {
             throw new ParameterException(
                     spec.commandLine(),
-                    "--watch, --switch, --abort and the options of a new rebuild exclude each other");
+                    "--watch, --switch, --abort, --rollback and the options of a new rebuild exclude each other");
         }
         LiveDisplay display = new LiveDisplay(spec.commandLine().getOut());
         try (RestClient client = gateway.createClient()) {
@@ -136,6 +152,9 @@ final class RebuildCommand implements Callable<Integer> {
                     return ExitCode.OK;
                 }
             }
+            if (dryRun) {
+                return printDryRun(target, display, body);
+            }
             if (abort) {
                 target.execute(RestRequest.create("DELETE", getPath())).requireJson();
                 display.printMessage("aborted the rebuild of " + indexName);
@@ -145,6 +164,11 @@ final class RebuildCommand implements Callable<Integer> {
                 String query = switchRegion.isEmpty() ? "" : "?region=" + RestRequest.encodeSegment(switchRegion);
                 target.execute(RestRequest.create("POST", getPath() + "/_cutover" + query))
                         .requireJson();
+            } else if (rollback) {
+                JsonNode started = target.execute(RestRequest.create("POST", getPath() + "/_rollback"))
+                        .requireJson();
+                display.printMessage("returning " + indexName + " to its previous layout, as generation "
+                        + started.path("generation"));
             } else if (!watch) {
                 JsonNode started = target.execute(RestRequest.create("POST", getPath(), body))
                         .requireJson();
@@ -155,6 +179,32 @@ final class RebuildCommand implements Callable<Integer> {
             }
         }
         return ExitCode.OK;
+    }
+
+    /** Returns the exit code, which is 1 if a document does not fit. */
+    private int printDryRun(RestTarget target, LiveDisplay display, ObjectNode body) throws IOException {
+        long checkedCount = 0;
+        long rejectedCount = 0;
+        for (String cursor = "0"; !cursor.isEmpty(); ) {
+            JsonNode page = target.executeWithRetries(
+                            RestRequest.create("POST", getPath() + "/_dry_run?cursor=" + cursor, body), RETRY_TIMEOUT)
+                    .requireJson();
+            if (cursor.equals("0")) {
+                page.required("field_changes")
+                        .forEachEntry((field, change) -> display.printMessage(
+                                LiveDisplay.escapeControls("field [" + field + "] " + change.asString())));
+            }
+            for (JsonNode document : page.required("rejected")) {
+                display.printMessage(LiveDisplay.escapeControls(
+                        "document [" + document.required("_id").asString() + "]: "
+                                + document.required("reason").asString()));
+                rejectedCount++;
+            }
+            checkedCount += page.required("documents_checked").asLong();
+            cursor = page.hasNonNull("cursor") ? page.get("cursor").asString() : "";
+        }
+        display.printMessage(rejectedCount + " of " + checkedCount + " documents would not fit");
+        return rejectedCount == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     private String getPath() {
@@ -177,6 +227,9 @@ final class RebuildCommand implements Callable<Integer> {
                 body.withArrayProperty(RebuildOptions.CONFIRMED_FIELDS_KEY).add(field));
         if (source != null) {
             body.put("source", source);
+        }
+        if (keepPrevious != null) {
+            body.put("keep_previous", keepPrevious);
         }
         if (cutover != null) {
             body.put("cutover", cutover);

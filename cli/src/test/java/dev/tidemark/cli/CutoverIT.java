@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Kills nodes before, during and after cutovers. Two indexes are rebuilt together: one changes continuously, and the
@@ -47,6 +48,7 @@ class CutoverIT {
                 for (int round = 0; round < ROUND_COUNT && !reader.isDone(); round++) {
                     runRound(cluster, stable, load, round);
                 }
+                runCanaryWithRollback(cluster, stable, load);
                 load.stopAndVerify();
             } finally {
                 stopped.set(true);
@@ -91,6 +93,54 @@ class CutoverIT {
                             .asInt())
                     .isEqualTo(round + 2);
         }
+    }
+
+    private static void runCanaryWithRollback(TestCluster cluster, ModelIndex stable, CheckedLoad load)
+            throws IOException {
+        int previousGeneration = ROUND_COUNT + 1;
+        for (String index : INDEXES) {
+            cluster.execute(
+                    HOME,
+                    "POST",
+                    "/" + index + "/_rebuild",
+                    "{\"settings\": {\"number_of_shards\": 1}, \"cutover\": \"manual\"}");
+        }
+        awaitRebuildState(cluster, "ready");
+        assertPreview(cluster, previousGeneration + 1);
+        for (String index : INDEXES) {
+            cluster.execute(HOME, "POST", "/" + index + "/_rebuild/_cutover?region=" + REMOTE, "");
+        }
+        for (String index : INDEXES) {
+            waitFor("the canary of " + index)
+                    .until(() -> cluster.execute(REMOTE, "GET", "/" + index + "/_count", "")
+                                    .requiredAt("/_shards/total")
+                                    .asInt()
+                            == 1);
+        }
+        stable.changeDocuments(5);
+        load.awaitProgress();
+        assertPreview(cluster, previousGeneration);
+
+        for (String index : INDEXES) {
+            cluster.execute(HOME, "POST", "/" + index + "/_rebuild/_rollback", "");
+        }
+        awaitRebuildState(cluster, "active");
+        for (String region : cluster.listRegions()) {
+            JsonNode count = cluster.execute(region, "GET", "/stable/_count", "");
+            assertThat(count.requiredAt("/_replication/generation").asInt()).isEqualTo(previousGeneration + 2);
+            assertThat(count.requiredAt("/_shards/total").asInt()).isGreaterThan(1);
+        }
+    }
+
+    private static void assertPreview(TestCluster cluster, int generation) throws IOException {
+        String path = "/stable/_count?freshness_timeout=30s&min_watermark=" + cluster.fetchWatermark("stable");
+        JsonNode served = cluster.executeWithRetries(REMOTE, "GET", path, "");
+        JsonNode preview = cluster.executeWithRetries(REMOTE, "GET", path + "&generation=" + generation, "");
+        assertThat(preview.required("count")).isEqualTo(served.required("count"));
+        assertThat(preview.required("_shards")).isNotEqualTo(served.required("_shards"));
+        assertThat(preview.requiredAt("/_replication/generation").asInt()).isEqualTo(generation);
+        assertThat(preview.requiredAt("/_replication/preview").asBoolean()).isTrue();
+        assertThat(served.required("_replication").has("preview")).isFalse();
     }
 
     private static void requestCutovers(TestCluster cluster) throws IOException {

@@ -80,7 +80,7 @@ class ToolCommandsIT {
                 .contains("[price] is dropped");
         assertThat(runCommand(
                         0,
-                        "rebuild --index items --confirm-field-changes id,price,title --shards 3 --cutover manual --limit 100mbit",
+                        "rebuild --index items --confirm-field-changes id,price,title.keyword --shards 3 --cutover manual --limit 100mbit",
                         url,
                         "--mappings=" + mappings))
                 .contains("generation 2 is ready");
@@ -92,10 +92,23 @@ class ToolCommandsIT {
         assertThat(runCommand(0, "status", url)).containsPattern("us-west .*items=2");
 
         Files.writeString(mappings, "{\"properties\": {\"title\": {\"type\": \"long\"}}}");
+        assertThat(runCommand(1, "rebuild --index items --dry-run", url, "--mappings=" + mappings))
+                .contains(
+                        "field [title] changes from text to long",
+                        "document [1]: ",
+                        "document [2]: ",
+                        "2 of 2 documents");
+        assertThat(runCommand(0, "rebuild --index items --dry-run", url)).contains("0 of 2 documents");
         assertThat(runCommand(1, "rebuild --index items --confirm-field-changes title", url, "--mappings=" + mappings))
                 .contains("ended as failed");
         runCommand(0, "rebuild --index items --cutover manual --no-wait", url);
         assertThat(runCommand(0, "rebuild --index items --abort", url)).contains("aborted");
+        runCommand(0, "rebuild --index items --shards 1 --keep-previous 10m", url);
+        assertThat(runCommand(0, "rebuild --index items --rollback", url)).contains("generation 6 is active");
+        assertThat(cluster.execute(REMOTE, "GET", "/items/_count", "")
+                        .requiredAt("/_shards/total")
+                        .asInt())
+                .isEqualTo(3);
     }
 
     static String runCommand(int expectedExitCode, String words, String... furtherArguments) {

@@ -81,7 +81,7 @@ public final class HomeRole implements AutoCloseable {
                 timeline,
                 () -> findLog().flatMap(ReplicatedLog::findLeader));
         backfillService = new BackfillService(context, store);
-        verifyService = new HomeVerifyService(context.endpoint(), store);
+        verifyService = new HomeVerifyService(context.endpoint(), store, context.settings());
         stateMachine = new HomeStateMachine(context, store, channel, timeline, new TermForwarder());
         context.endpoint().onRequest(ReadinessProbe.class, context.loop(), (_, _) -> {
             boolean recovered = store.isUsable()

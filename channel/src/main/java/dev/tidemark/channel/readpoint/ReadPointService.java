@@ -381,7 +381,7 @@ public final class ReadPointService implements RelayObserver {
         Map<String, Integer> generations = new TreeMap<>();
         for (IndexMetadata index :
                 store.findCatalog(point.catalogSeqNo()).map(Catalog::indexes).orElse(List.of())) {
-            generations.put(index.name(), index.getActiveGeneration(region).number());
+            generations.put(index.name(), index.getActiveGeneration(region).publicNumber());
         }
         Map<String, List<ReplicaStatus>> replicasByNode = replicas.getLiveReplicasByNode();
         replicasByNode.replaceAll((_, statuses) ->

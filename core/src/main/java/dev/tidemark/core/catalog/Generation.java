@@ -9,9 +9,26 @@ import java.util.Map;
  *
  * @param beginSeqNo the catalog record that began it. Generation 1 is empty and exact at this position.
  * @param placement by region, then by shard number: the index nodes that hold a replica
+ * @param publicNumber the number that clients see. A rollback to this generation raises it, whereas {@code number}
+ *     identifies the shards and never changes.
  */
 public record Generation(
-        int number, long beginSeqNo, Layout layout, Source source, Map<String, List<List<String>>> placement) {
+        int number,
+        long beginSeqNo,
+        Layout layout,
+        Source source,
+        Map<String, List<List<String>>> placement,
+        int publicNumber) {
+    public Generation {
+        // A catalog of format version 2 lacks the component.
+        publicNumber = Math.max(publicNumber, number);
+    }
+
+    /** Describes a new generation. */
+    public Generation(
+            int number, long beginSeqNo, Layout layout, Source source, Map<String, List<List<String>>> placement) {
+        this(number, beginSeqNo, layout, source, placement, number);
+    }
 
     /** Where the documents that precede {@code beginSeqNo} are read from. */
     public enum Source {
@@ -30,6 +47,18 @@ public record Generation(
     public Generation withPlacement(String region, List<List<String>> nodesByShard) {
         Map<String, List<List<String>>> changed = new LinkedHashMap<>(placement);
         changed.put(region, nodesByShard);
-        return new Generation(number, beginSeqNo, layout, source, changed);
+        return withPlacements(changed);
+    }
+
+    public Generation withPlacements(Map<String, List<List<String>>> newPlacement) {
+        return new Generation(number, beginSeqNo, layout, source, newPlacement, publicNumber);
+    }
+
+    public Generation withLayout(Layout newLayout) {
+        return new Generation(number, beginSeqNo, newLayout, source, placement, publicNumber);
+    }
+
+    public Generation withPublicNumber(int newPublicNumber) {
+        return new Generation(number, beginSeqNo, layout, source, placement, newPublicNumber);
     }
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * One index.
  *
  * @param id the {@code seqNo} of the catalog record that created it
- * @param generations those in use, ascending: each that is active in a region, and the target of a started rebuild
+ * @param generations those in use, by ascending public number: each that is active in a region, the target of a started
+ *     rebuild, and the one that is retained for its rollback
  * @param activeGenerations by region: the generation that answers reads
  * @param aliases further names of the index, sorted
  */
@@ -61,6 +62,38 @@ public record IndexMetadata(
     public Generation getActiveGeneration(String region) {
         Integer number = activeGenerations.get(region);
         return number == null ? getTargetGeneration() : findGeneration(number).orElseThrow();
+    }
+
+    /** Returns the newest generation that answers in any region. */
+    public Generation getNewestActiveGeneration() {
+        return generations.reversed().stream()
+                .filter(generation -> activeGenerations.containsValue(generation.number()))
+                .findFirst()
+                .orElse(generations.getFirst());
+    }
+
+    /** Returns the generation that regions keep current after their cutover, for a rollback. */
+    public Optional<Generation> findRetainedGeneration() {
+        return Optional.ofNullable(rebuild)
+                .map(Rebuild::fallback)
+                .filter(fallback -> fallback.retentionMillis() != null)
+                .flatMap(fallback -> findGeneration(fallback.generationNumber()));
+    }
+
+    /** Returns the generation that {@code region} serves, followed by any that it builds or retains. */
+    public List<Generation> listHeldGenerations(String region) {
+        Generation active = getActiveGeneration(region);
+        Generation other = active.number() == getTargetGeneration().number()
+                ? findRetainedGeneration().orElse(null)
+                : getTargetGeneration();
+        return other == null ? List.of(active) : List.of(active, other);
+    }
+
+    /** Returns generation {@code number} if {@code region} serves, builds or retains it. */
+    public Optional<Generation> findHeldGeneration(String region, int number) {
+        return listHeldGenerations(region).stream()
+                .filter(generation -> generation.number() == number)
+                .findFirst();
     }
 
     public List<ShardId> listShards(Generation generation) {

@@ -8,9 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The latest rebuild of an index.
  *
+ * @param generation the public number of its target
  * @param cutoverRegions with {@code manualCutover}, the regions that may switch once they are ready
  * @param heldRegions the regions that may not switch to the generation that was the target before this rebuild, because
  *     its cutover is manual. That generation is the target again if this rebuild fails or is aborted.
+ * @param fallback the generation to which a rollback returns, as long as the index has it
+ * @param rollbackSeqNo if this is a rollback, whose target existed before, its catalog record; otherwise 0
  */
 public record Rebuild(
         int generation,
@@ -18,11 +21,26 @@ public record Rebuild(
         boolean manualCutover,
         List<String> cutoverRegions,
         @Nullable String error,
-        List<String> heldRegions) {
+        List<String> heldRegions,
+        @Nullable Fallback fallback,
+        long rollbackSeqNo) {
 
     public Rebuild {
         // A catalog of format version 2 lacks the component.
         heldRegions = Objects.requireNonNullElse(heldRegions, List.of());
+    }
+
+    /**
+     * The target before a rebuild.
+     *
+     * @param retentionMillis how long the regions that have switched keep it current after the last cutover; null if they
+     *     delete it
+     */
+    public record Fallback(int generationNumber, @Nullable Long retentionMillis) {}
+
+    public Rebuild withFallback(@Nullable Fallback newFallback) {
+        return new Rebuild(
+                generation, state, manualCutover, cutoverRegions, error, heldRegions, newFallback, rollbackSeqNo);
     }
 
     /** Returns whether {@code region} may switch to the target generation of the index once it is ready. */
@@ -45,7 +63,9 @@ public record Rebuild(
                 error,
                 heldRegions.stream()
                         .filter(region -> regions.contains(region) && (started || !allowedRegions.contains(region)))
-                        .toList());
+                        .toList(),
+                fallback,
+                rollbackSeqNo);
     }
 
     /** A rebuild stays {@code STARTED} after its cutovers; the active generations show those. */

@@ -219,7 +219,7 @@ public final class IndexRoutes {
         };
         int generation = point.catalog()
                 .findIndex(indexName == null ? "" : indexName)
-                .map(index -> index.getActiveGeneration(point.region()).number())
+                .map(index -> index.getActiveGeneration(point.region()).publicNumber())
                 .orElse(0);
         return ReadProtocol.addHeaders(response, point, generation);
     }

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.admin;
 import static dev.tidemark.gateway.admin.HomeCalls.TIMEOUT_PARAMETERS;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.record.HashRange;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
@@ -10,11 +11,18 @@ import dev.tidemark.gateway.http.Route;
 import dev.tidemark.home.api.AbortRebuildRequest;
 import dev.tidemark.home.api.AllowCutoverRequest;
 import dev.tidemark.home.api.BeginRebuildRequest;
+import dev.tidemark.home.api.CatalogResponse;
+import dev.tidemark.home.api.DryRunRequest;
 import dev.tidemark.home.api.GetRebuildRequest;
 import dev.tidemark.home.api.RebuildStatus;
+import dev.tidemark.home.api.ReleaseGenerationRequest;
+import dev.tidemark.home.api.RollBackRebuildRequest;
+import dev.tidemark.home.catalog.RebuildOptions;
+import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that start, report, cut over and abort rebuilds. */
@@ -35,16 +43,59 @@ public final class RebuildRoutes {
                         "POST /{index}/_rebuild/_cutover",
                         Access.ADMIN,
                         Route.addParameters(TIMEOUT_PARAMETERS, "region"),
-                        this::allowCutover));
+                        this::allowCutover),
+                Route.of("POST /{index}/_rebuild/_rollback", Access.ADMIN, TIMEOUT_PARAMETERS, this::rollBackRebuild),
+                Route.of(
+                        "DELETE /{index}/_rebuild/_previous",
+                        Access.ADMIN,
+                        TIMEOUT_PARAMETERS,
+                        this::releaseGeneration),
+                Route.of(
+                                "POST /{index}/_rebuild/_dry_run",
+                                Access.ADMIN,
+                                Route.addParameters(TIMEOUT_PARAMETERS, "cursor"),
+                                this::checkRebuild)
+                        .withBody());
     }
 
     private CompletableFuture<RestResponse> beginRebuild(RestRequest request) {
-        String indexName = request.getIndexName();
         request.parseBodyObject();
-        return home.callOnce(request, new BeginRebuildRequest(indexName, request.getBody()))
+        return changeTarget(request, new BeginRebuildRequest(request.getIndexName(), request.getBody()));
+    }
+
+    private CompletableFuture<RestResponse> rollBackRebuild(RestRequest request) {
+        return changeTarget(request, new RollBackRebuildRequest(request.getIndexName()));
+    }
+
+    private CompletableFuture<RestResponse> changeTarget(RestRequest request, Request<CatalogResponse> change) {
+        String indexName = request.getIndexName();
+        return home.callOnce(request, change)
                 .thenApply(begun -> begun.catalog().getIndex(indexName).getTargetGeneration())
                 .thenApply(generation -> RestResponse.ofJson(
-                        202, Json.MAPPER.createObjectNode().put("generation", generation.number())));
+                        202, Json.MAPPER.createObjectNode().put("generation", generation.publicNumber())));
+    }
+
+    private CompletableFuture<RestResponse> releaseGeneration(RestRequest request) {
+        return home.callOnce(request, new ReleaseGenerationRequest(request.getIndexName()))
+                .thenApply(_ -> RestResponse.ofAcknowledgement());
+    }
+
+    private CompletableFuture<RestResponse> checkRebuild(RestRequest request) {
+        request.parseBodyObject();
+        long startHash = Integer.toUnsignedLong(request.getParameter("cursor", Integer::parseUnsignedInt, 0));
+        return home.callIdempotent(request, new DryRunRequest(request.getIndexName(), request.getBody(), startHash))
+                .thenApply(page -> {
+                    ObjectNode body = Json.MAPPER.createObjectNode();
+                    page.fieldChanges().forEach(body.putObject("field_changes")::put);
+                    page.fieldsToConfirm().forEach(body.putArray(RebuildOptions.CONFIRMED_FIELDS_KEY)::add);
+                    body.put("documents_checked", page.documentCount());
+                    ArrayNode rejected = body.putArray("rejected");
+                    page.errorsById()
+                            .forEach((id, reason) ->
+                                    rejected.addObject().put("_id", id).put("reason", reason));
+                    body.put("cursor", page.endHash() == HashRange.HASH_COUNT ? null : Long.toString(page.endHash()));
+                    return RestResponse.ofJson(200, body);
+                });
     }
 
     private CompletableFuture<RestResponse> abortRebuild(RestRequest request) {

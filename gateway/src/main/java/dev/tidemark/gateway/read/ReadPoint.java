@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog the catalog at {@code tick}
  * @param lagMs null if no bound is known
+ * @param preview whether {@code catalog} shows the generation that the client named as the active one
  */
 public record ReadPoint(
-        String region, Tick tick, Catalog catalog, @Nullable Long lagMs, boolean stale) {}
+        String region, Tick tick, Catalog catalog, @Nullable Long lagMs, boolean stale, boolean preview) {
+    public ReadPoint(String region, Tick tick, Catalog catalog, @Nullable Long lagMs, boolean stale) {
+        this(region, tick, catalog, lagMs, stale, false);
+    }
+}

@@ -5,6 +5,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.ReadSession;
@@ -73,7 +74,7 @@ public final class ReadOperations {
             }
             JsonNode pit = json.remove("pit");
             if (pit == null) {
-                return createSearchRead(ReadRequests.parseSearch(indexName, parameters, json, body));
+                return createSearchRead(parameters, others -> ReadRequests.parseSearch(indexName, others, json, body));
             }
             if (indexName != null || !demand.equals(FreshnessDemand.NONE)) {
                 throw ApiException.illegalArgument("a search with [pit] takes no index, [min_watermark] or [max_lag]");
@@ -189,7 +190,7 @@ public final class ReadOperations {
                 demand,
                 memoryReserver,
                 selectExecutor(body),
-                () -> createSearchRead(ReadRequests.parseCount(indexName, parameters, body)));
+                () -> createSearchRead(parameters, others -> ReadRequests.parseCount(indexName, others, body)));
     }
 
     public CompletableFuture<ReadResponse> explainScore(
@@ -292,6 +293,25 @@ public final class ReadOperations {
                         ResponseWriter.findGeneration(point, indexName));
             });
         });
+    }
+
+    /** {@code parser} gets the parameters other than that of a {@link GenerationPreview}. */
+    private Read createSearchRead(Map<String, String> parameters, Function<Map<String, String>, Search> parser) {
+        String generation = parameters.get(GenerationPreview.PARAMETER);
+        if (generation == null) {
+            return createSearchRead(parser.apply(parameters));
+        }
+        Map<String, String> otherParameters = new HashMap<>(parameters);
+        otherParameters.remove(GenerationPreview.PARAMETER);
+        Read read = createSearchRead(parser.apply(otherParameters));
+        GenerationPreview preview = new GenerationPreview(
+                read.indexName(),
+                context.node().region(),
+                RestRequest.parseValue(GenerationPreview.PARAMETER, generation, Integer::valueOf));
+        return new Read(
+                read.indexName(),
+                (task, session) ->
+                        read.attempt().apply(task, preview.wrapSession(session)).thenApply(preview::wrapWriter));
     }
 
     private Read createSearchRead(Search search) {

@@ -56,7 +56,7 @@ interface ResponseWriter {
                 ? 0
                 : point.catalog()
                         .findIndex(indexName)
-                        .map(index -> index.getActiveGeneration(point.region()).number())
+                        .map(index -> index.getActiveGeneration(point.region()).publicNumber())
                         .orElse(0);
     }
 
@@ -72,6 +72,9 @@ interface ResponseWriter {
             generator.writeNull();
         } else {
             generator.writeNumber(lagMs);
+        }
+        if (point.preview()) {
+            generator.writeBooleanProperty("preview", true);
         }
         generator.writeBooleanProperty("stale", point.stale()).writeEndObject();
     }

@@ -9,11 +9,11 @@ import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.home.HomeSettings;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -75,7 +75,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     /** Begins the next generation. A region that is not {@code reachable} keeps its active one and blocks nothing. */
     public Catalog beginRebuild(String name, Layout layout, RebuildOptions options, Predicate<String> reachable) {
         IndexMetadata index = catalog.getIndex(name);
-        int targetNumber = index.getTargetGeneration().number();
+        int targetNumber = index.getTargetGeneration().publicNumber();
         List<String> buildingRegions =
                 listBuildingRegions(index).stream().filter(reachable).toList();
         if (!buildingRegions.isEmpty()) {
@@ -90,8 +90,12 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         List<String> heldRegions = listBuildingRegions(index).stream()
                 .filter(region -> !getRebuild(index).allowsCutover(region))
                 .toList();
-        Rebuild rebuild =
-                new Rebuild(number, Rebuild.State.STARTED, options.manualCutover(), List.of(), null, heldRegions);
+        boolean retains = options.manualCutover() || options.keepPrevious().isPositive();
+        Rebuild.Fallback fallback = new Rebuild.Fallback(
+                index.getTargetGeneration().number(),
+                retains ? options.keepPrevious().toMillis() : null);
+        Rebuild rebuild = new Rebuild(
+                number, Rebuild.State.STARTED, options.manualCutover(), List.of(), null, heldRegions, fallback, 0);
         return putRebuild(index, generations, index.activeGenerations(), rebuild);
     }
 
@@ -126,9 +130,60 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         IndexMetadata index = catalog.getIndex(name);
         Rebuild rebuild = getStartedRebuild(index);
         if (!isRebuildRevocable(index)) {
-            throw createConflict(index, "already serves generation " + rebuild.generation() + " in a region");
+            throw createConflict(
+                    index,
+                    "already serves generation " + rebuild.generation() + " in a region; see POST /" + index.name()
+                            + "/_rebuild/_rollback");
         }
         return endRebuild(index, Rebuild.State.ABORTED, null);
+    }
+
+    /**
+     * Makes the generation before the latest rebuild the target again, under the next public number. Each region that has
+     * switched returns to it by an ordinary cutover: at once if it has retained it, and otherwise after building it again.
+     */
+    public Catalog rollBackRebuild(String name) {
+        IndexMetadata index = catalog.getIndex(name);
+        Rebuild rebuild = getStartedRebuild(index);
+        Generation previous = Optional.ofNullable(rebuild.fallback())
+                .flatMap(fallback -> index.findGeneration(fallback.generationNumber()))
+                .orElseThrow(() -> createConflict(
+                        index,
+                        "has no generation before " + rebuild.generation()
+                                + " to return to; rebuild it to the earlier layout"));
+        int publicNumber = rebuild.generation() + 1;
+        List<Generation> generations = new ArrayList<>(index.generations());
+        generations.remove(previous);
+        generations.add(previous.withPublicNumber(publicNumber));
+        // A region that has never been allowed to switch to the previous generation, nor left its own, still waits.
+        List<String> cutoverRegions = catalog.topology().listRegions().stream()
+                .filter(region -> !rebuild.heldRegions().contains(region)
+                        || !listBuildingRegions(index).contains(region))
+                .toList();
+        boolean manual =
+                cutoverRegions.size() < catalog.topology().listRegions().size();
+        Rebuild rollback = new Rebuild(
+                publicNumber,
+                Rebuild.State.STARTED,
+                manual,
+                manual ? cutoverRegions : List.of(),
+                null,
+                List.of(),
+                null,
+                seqNo);
+        return putRebuild(index, generations, index.activeGenerations(), rollback);
+    }
+
+    /** Lets the regions that have switched delete the generation before the latest rebuild. */
+    public Catalog releaseRetainedGeneration(String name) {
+        IndexMetadata index = catalog.getIndex(name);
+        return index.findRetainedGeneration()
+                .map(retained -> putRebuild(
+                        index,
+                        index.generations(),
+                        index.activeGenerations(),
+                        getRebuild(index).withFallback(new Rebuild.Fallback(retained.number(), null))))
+                .orElse(catalog);
     }
 
     /** Fails the rebuild, unless it has ended or a region has switched. */
@@ -150,10 +205,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         Map<String, Integer> activeGenerations = new LinkedHashMap<>();
         catalog.topology().listRegions().forEach(region -> activeGenerations.put(region, number));
         return replaceIndexes(catalog.indexes().stream().map(index -> {
-            Layout layout = index.findGeneration(
-                            Collections.max(index.activeGenerations().values()))
-                    .orElseThrow()
-                    .layout();
+            Layout layout = index.getNewestActiveGeneration().layout();
             Generation generation = createGeneration(number, layout, Generation.Source.HOME);
             return index.withGenerations(List.of(generation), activeGenerations, null);
         }));
@@ -179,6 +231,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         Rebuild rebuild = index.rebuild();
         return rebuild != null
                 && rebuild.state() == Rebuild.State.STARTED
+                && rebuild.rollbackSeqNo() == 0
                 && !index.activeGenerations().containsValue(rebuild.generation());
     }
 
@@ -197,7 +250,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     private Catalog endRebuild(IndexMetadata index, Rebuild.State state, @Nullable String error) {
         Rebuild rebuild = getRebuild(index);
         Rebuild ended = new Rebuild(
-                rebuild.generation(), state, rebuild.manualCutover(), List.of(), error, rebuild.heldRegions());
+                rebuild.generation(), state, rebuild.manualCutover(), List.of(), error, rebuild.heldRegions(), null, 0);
         return putRebuild(index, index.generations(), index.activeGenerations(), ended);
     }
 
@@ -212,9 +265,15 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
             List<Generation> generations,
             Map<String, Integer> activeGenerations,
             Rebuild rebuild) {
+        int retainedNumber = index.withGenerations(generations, activeGenerations, rebuild)
+                .findRetainedGeneration()
+                .map(Generation::number)
+                .orElse(0);
         List<Generation> generationsInUse = generations.stream()
                 .filter(generation -> activeGenerations.containsValue(generation.number())
-                        || (generation.number() == rebuild.generation() && rebuild.state() == Rebuild.State.STARTED))
+                        || generation.number() == retainedNumber
+                        || (generation.publicNumber() == rebuild.generation()
+                                && rebuild.state() == Rebuild.State.STARTED))
                 .toList();
         return putIndex(index.withGenerations(generationsInUse, activeGenerations, rebuild));
     }

@@ -120,12 +120,7 @@ public final class MembershipEditor {
     public Catalog updateIndexSettings(String indexName, String changesJson) {
         long indexId = catalog.getIndex(indexName).id();
         return mapGenerations((index, generation) -> index.id() == indexId
-                ? new Generation(
-                        generation.number(),
-                        generation.beginSeqNo(),
-                        Layouts.updateSettings(generation.layout(), changesJson),
-                        generation.source(),
-                        generation.placement())
+                ? generation.withLayout(Layouts.updateSettings(generation.layout(), changesJson))
                 : generation);
     }
 
@@ -191,7 +186,7 @@ public final class MembershipEditor {
         int nodeCount = source.topology().listActiveNodes(region, Role.INDEX).size();
         CatalogEditor sourceEditor = new CatalogEditor(source, editor.seqNo(), editor.replicaCountsByRegion());
         int replicaCount = source.indexes().stream()
-                .flatMap(index -> ShardBalancer.listGenerations(index, region).stream())
+                .flatMap(index -> index.listHeldGenerations(region).stream())
                 .map(Generation::layout)
                 .mapToInt(layout ->
                         layout.shardCount() * ShardBalancer.countCopies(sourceEditor, region, layout, nodeCount))
@@ -227,16 +222,11 @@ public final class MembershipEditor {
 
     private static IndexMetadata removeRegion(IndexMetadata index, String region) {
         Map<String, Integer> activeGenerations = removeKey(index.activeGenerations(), region);
-        int targetNumber = index.getTargetGeneration().number();
         List<Generation> generations = index.generations().stream()
-                .filter(generation ->
-                        generation.number() == targetNumber || activeGenerations.containsValue(generation.number()))
-                .map(generation -> new Generation(
-                        generation.number(),
-                        generation.beginSeqNo(),
-                        generation.layout(),
-                        generation.source(),
-                        removeKey(generation.placement(), region)))
+                .filter(generation -> activeGenerations.keySet().stream()
+                        .anyMatch(other -> index.findHeldGeneration(other, generation.number())
+                                .isPresent()))
+                .map(generation -> generation.withPlacements(removeKey(generation.placement(), region)))
                 .toList();
         Rebuild rebuild = index.rebuild();
         if (rebuild != null) {

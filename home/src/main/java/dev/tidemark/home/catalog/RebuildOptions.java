@@ -5,8 +5,10 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.Units;
 import dev.tidemark.core.mapping.MappingChanges;
 import dev.tidemark.core.mapping.Schema;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -17,12 +19,14 @@ import tools.jackson.databind.node.ObjectNode;
  * The keys of a rebuild request other than its layout.
  *
  * @param confirmedFields the fields that the new mapping may drop or retype
+ * @param keepPrevious how long the previous generation stays current after the last cutover
  */
-public record RebuildOptions(Generation.Source source, boolean manualCutover, List<String> confirmedFields) {
+public record RebuildOptions(
+        Generation.Source source, boolean manualCutover, List<String> confirmedFields, Duration keepPrevious) {
     public static final String CONFIRMED_FIELDS_KEY = "confirm_field_changes";
 
     public RebuildOptions(Generation.Source source, boolean manualCutover) {
-        this(source, manualCutover, List.of());
+        this(source, manualCutover, List.of(), Duration.ZERO);
     }
 
     /** Parses the options and removes them from {@code body}, or throws status 400. */
@@ -34,8 +38,16 @@ public record RebuildOptions(Generation.Source source, boolean manualCutover, Li
                 extractChoice(body, "cutover", List.of("auto", "manual")).equals("manual");
         List<String> confirmedFields =
                 new JsonObjectReader(body, "rebuild", "illegal_argument_exception").listStrings(CONFIRMED_FIELDS_KEY);
-        body.remove(CONFIRMED_FIELDS_KEY);
-        return new RebuildOptions(fromHome ? Generation.Source.HOME : Generation.Source.LOCAL, manual, confirmedFields);
+        Duration keepPrevious;
+        try {
+            keepPrevious = Units.parseDuration(new JsonObjectReader(body, "rebuild", "illegal_argument_exception")
+                    .getString("keep_previous", "0s"));
+        } catch (IllegalArgumentException e) {
+            throw ApiException.illegalArgument("invalid [keep_previous]: " + e.getMessage());
+        }
+        body.remove(List.of(CONFIRMED_FIELDS_KEY, "keep_previous"));
+        return new RebuildOptions(
+                fromHome ? Generation.Source.HOME : Generation.Source.LOCAL, manual, confirmedFields, keepPrevious);
     }
 
     /** Throws status 400 if {@code next} drops or retypes a field of {@code previous} that is not confirmed. */

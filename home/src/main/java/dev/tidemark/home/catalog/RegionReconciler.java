@@ -70,7 +70,7 @@ public record RegionReconciler(CatalogEditor editor, RegionStatus status) {
 
     public static int countPlacedReplicas(Catalog catalog, NodeSpec node) {
         return (int) catalog.indexes().stream()
-                .flatMap(index -> ShardBalancer.listGenerations(index, node.region()).stream())
+                .flatMap(index -> index.listHeldGenerations(node.region()).stream())
                 .flatMap(generation -> generation.placement().getOrDefault(node.region(), List.of()).stream())
                 .filter(nodes -> nodes.contains(node.name()))
                 .count();

@@ -94,15 +94,8 @@ final class ShardBalancer {
                         replicas.forEach(replica -> reports.put(new Copy(node, replica.shard()), replica)));
         remainingMoveCount = maxMoveCount > 0 ? maxMoveCount : Math.max(MIN_MOVE_COUNT, countSourceNodes());
         for (IndexMetadata index : editor.catalog().indexes()) {
-            listGenerations(index, status.region()).forEach(generation -> addPlacement(index, generation));
+            index.listHeldGenerations(status.region()).forEach(generation -> addPlacement(index, generation));
         }
-    }
-
-    /** Returns the generations of {@code index} that {@code region} serves or builds. */
-    static List<Generation> listGenerations(IndexMetadata index, String region) {
-        Generation active = index.getActiveGeneration(region);
-        Generation target = index.getTargetGeneration();
-        return active.number() == target.number() ? List.of(active) : List.of(active, target);
     }
 
     /** Returns the copies that each shard has in a region of {@code nodeCount} active index nodes. */

@@ -12,6 +12,7 @@ import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.UpdateAliasesRequest;
 import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.IndexDefinitions;
 import dev.tidemark.home.catalog.RebuildOptions;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
@@ -23,8 +24,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -32,8 +31,6 @@ import tools.jackson.databind.node.ObjectNode;
  * cutovers, aborts and failures against each other. Confined to the term's event loop.
  */
 final class CatalogService {
-    /** Every catalog record holds the whole catalog. Only a request that adds a generation is held to this limit. */
-    private static final int MAX_CATALOG_BYTES = 4 << 20;
 
     private static final int MAX_PENDING_CHANGE_COUNT = 16;
 
@@ -60,7 +57,7 @@ final class CatalogService {
             return failWhenConfirmed(e);
         }
         return parseOnWorker(() -> {
-                    ObjectNode body = parseBody(request.body());
+                    ObjectNode body = IndexDefinitions.parseBody(request.body());
                     return new Definition(
                             UpdateAliasesRequest.extractAliases(name, body),
                             Layouts.parseLayout(body, null, term.settings()));
@@ -74,7 +71,7 @@ final class CatalogService {
         String name = request.indexName();
         return readCatalog(catalog -> getTargetLayout(catalog, name))
                 .thenCompose(previous -> parseOnWorker(() -> {
-                            ObjectNode body = parseBody(request.body());
+                            ObjectNode body = IndexDefinitions.parseBody(request.body());
                             RebuildOptions options = RebuildOptions.extractOptions(body);
                             Layout layout = Layouts.parseLayout(body, previous, term.settings());
                             options.checkFieldChanges(previous, layout);
@@ -147,25 +144,6 @@ final class CatalogService {
         return catalog.getIndex(indexName).getTargetGeneration().layout();
     }
 
-    private static ObjectNode parseBody(byte[] body) {
-        if (body.length > MAX_CATALOG_BYTES) {
-            throw ApiException.illegalArgument(
-                    "the index definition has " + body.length + " bytes, over the limit of " + MAX_CATALOG_BYTES);
-        }
-        try {
-            JsonNode tree = Json.MAPPER.readTree(body);
-            if (tree instanceof ObjectNode object) {
-                return object;
-            }
-            if (tree.isMissingNode()) {
-                return Json.MAPPER.createObjectNode();
-            }
-            throw new ApiException(400, "parse_exception", "the request body must be a JSON object");
-        } catch (JacksonException e) {
-            throw new ApiException(400, "parse_exception", "malformed request body: " + e.getOriginalMessage(), e);
-        }
-    }
-
     /** A catalog that exhausts a node's memory would do so again after every restart. */
     private Catalog checkSize(Catalog catalog) {
         int maxReplicaCount = term.settings().get(HomeSettings.MAX_REPLICAS_PER_NODE);
@@ -182,9 +160,9 @@ final class CatalogService {
                     }
                 });
         int byteCount = Json.BINARY_MAPPER.writeValueAsBytes(catalog).length;
-        if (byteCount > MAX_CATALOG_BYTES) {
+        if (byteCount > IndexDefinitions.MAX_CATALOG_BYTES) {
             throw ApiException.illegalArgument("the definitions of all indexes would have " + byteCount
-                    + " bytes, over the limit of " + MAX_CATALOG_BYTES);
+                    + " bytes, over the limit of " + IndexDefinitions.MAX_CATALOG_BYTES);
         }
         return catalog;
     }

@@ -19,9 +19,11 @@ import dev.tidemark.home.api.GetNodesRequest;
 import dev.tidemark.home.api.GetRebuildRequest;
 import dev.tidemark.home.api.GetReplicationRequest;
 import dev.tidemark.home.api.RefreshRequest;
+import dev.tidemark.home.api.ReleaseGenerationRequest;
 import dev.tidemark.home.api.RemoveNodeRequest;
 import dev.tidemark.home.api.RemoveRegionRequest;
 import dev.tidemark.home.api.ReseedRequest;
+import dev.tidemark.home.api.RollBackRebuildRequest;
 import dev.tidemark.home.api.UpdateAliasesRequest;
 import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import dev.tidemark.home.api.UpdateSettingsRequest;
@@ -89,6 +91,10 @@ public final class LeaderService {
                 (current, request) -> current.getCatalogService().beginRebuild(request));
         registerChange(GetCatalogRequest.class, (editor, _) -> editor.catalog());
         registerChange(DeleteIndexRequest.class, (editor, request) -> editor.deleteIndex(request.indexName()));
+        registerChange(RollBackRebuildRequest.class, (editor, request) -> editor.rollBackRebuild(request.indexName()));
+        registerChange(
+                ReleaseGenerationRequest.class,
+                (editor, request) -> editor.releaseRetainedGeneration(request.indexName()));
         registerChange(AbortRebuildRequest.class, (editor, request) -> editor.abortRebuild(request.indexName()));
         registerChange(
                 AllowCutoverRequest.class,

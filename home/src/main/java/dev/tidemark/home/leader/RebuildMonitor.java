@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
 /** Follows the regions' progress on target generations, and derives cutovers and failures. Confined to the loop. */
@@ -35,7 +36,7 @@ final class RebuildMonitor {
 
     private record BuildId(long indexId, int generation, String region) {
         static BuildId ofTarget(IndexMetadata index, String region) {
-            return new BuildId(index.id(), index.getTargetGeneration().number(), region);
+            return new BuildId(index.id(), index.getTargetGeneration().publicNumber(), region);
         }
     }
 
@@ -57,6 +58,9 @@ final class RebuildMonitor {
         boolean ready;
         boolean observed;
     }
+
+    /** By index id: since when every reachable region has served the target. A new leader starts again. */
+    private final Map<Long, Long> switchedSinceNanos = new HashMap<>();
 
     private final EventLoop loop;
     private final CommitTimeline timeline;
@@ -100,7 +104,31 @@ final class RebuildMonitor {
                 return next;
             }
         }
-        return catalog;
+        return releaseExpiredGeneration(editor);
+    }
+
+    private Catalog releaseExpiredGeneration(CatalogEditor editor) {
+        Map<Long, Long> previousSinceNanos = Map.copyOf(switchedSinceNanos);
+        switchedSinceNanos.clear();
+        Catalog next = editor.catalog();
+        for (IndexMetadata index : editor.catalog().indexes()) {
+            Long retentionMillis = Optional.ofNullable(index.rebuild())
+                    .map(Rebuild::fallback)
+                    .map(Rebuild.Fallback::retentionMillis)
+                    .orElse(null);
+            List<String> buildingRegions =
+                    retentionMillis == null ? List.of() : CatalogEditor.listBuildingRegions(index);
+            if (retentionMillis != null
+                    && buildingRegions.size() < index.activeGenerations().size()
+                    && buildingRegions.stream().noneMatch(regions::isReachable)) {
+                long sinceNanos = previousSinceNanos.getOrDefault(index.id(), loop.getNanoTime());
+                switchedSinceNanos.put(index.id(), sinceNanos);
+                if (TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - sinceNanos) >= retentionMillis) {
+                    next = editor.releaseRetainedGeneration(index.name());
+                }
+            }
+        }
+        return next;
     }
 
     RebuildStatus describeRebuild(Catalog catalog, IndexMetadata index) {
@@ -131,7 +159,7 @@ final class RebuildMonitor {
             boolean active = switched
                     && regions.findNewestStatus(region)
                             .filter(status -> status.point().seqNo() > target.beginSeqNo()
-                                    && status.generations().getOrDefault(index.name(), 0) == target.number())
+                                    && status.generations().getOrDefault(index.name(), 0) == target.publicNumber())
                             .isPresent();
             return new RegionProgress(
                     active ? State.ACTIVE : State.READY, build.documentsDone, build.documentsDone, 0L);
@@ -178,6 +206,9 @@ final class RebuildMonitor {
     private void updateReadiness(
             Build build, IndexMetadata index, RegionStatus status, Map<ShardId, Map<String, ReplicaStatus>> replicas) {
         Generation target = index.getTargetGeneration();
+        // A report from before a rollback may list replicas that the region has deleted since.
+        long rollbackSeqNo = CatalogEditor.getRebuild(index).rollbackSeqNo();
+        long beginSeqNo = Math.max(target.beginSeqNo(), rollbackSeqNo);
         boolean usable = true;
         boolean complete = true;
         for (ShardId shard : index.listShards(target)) {
@@ -188,12 +219,12 @@ final class RebuildMonitor {
                 if (replica.state() == ReplicaStatus.State.FAILED) {
                     build.failedCopies.add(copy);
                 }
-                if (nodes.contains(node) && (isCurrent(replica, target) || !build.failedCopies.contains(copy))) {
+                if (nodes.contains(node) && (isCurrent(replica, beginSeqNo) || !build.failedCopies.contains(copy))) {
                     liveCopies.add(replica);
                 }
             });
             usable &= (nodes.isEmpty() || !liveCopies.isEmpty())
-                    && liveCopies.stream().allMatch(replica -> isCurrent(replica, target));
+                    && liveCopies.stream().allMatch(replica -> isCurrent(replica, beginSeqNo));
             complete &= liveCopies.size() == nodes.size();
         }
         long nanoTime = loop.getNanoTime();
@@ -204,10 +235,10 @@ final class RebuildMonitor {
         build.ready = usable && (complete || nanoTime - usableSinceNanos >= MISSING_REPLICA_TIMEOUT.toNanos());
     }
 
-    private boolean isCurrent(ReplicaStatus replica, Generation generation) {
+    private boolean isCurrent(ReplicaStatus replica, long beginSeqNo) {
         long heldSeqNo = replica.getNewestHeldSeqNo();
         return replica.state() == ReplicaStatus.State.FOLLOWING
-                && heldSeqNo > generation.beginSeqNo()
+                && heldSeqNo > beginSeqNo
                 && timeline.getBacklogAgeNanos(heldSeqNo, loop.getNanoTime()) <= MAX_CURRENT_BACKLOG_AGE.toNanos();
     }
 

@@ -2,12 +2,14 @@ package dev.tidemark.home.verify;
 
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.verify.DigestList;
 import dev.tidemark.core.verify.DocumentDigest;
 import dev.tidemark.core.verify.RangeChecksums;
 import dev.tidemark.core.verify.VerifyExecutor;
+import dev.tidemark.home.api.DryRunRequest;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.RangeScan;
 import dev.tidemark.home.verify.HomeVerifyProtocol.StoreChecksumRequest;
@@ -17,15 +19,20 @@ import dev.tidemark.transport.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Answers verification requests from this node's store, leader or not. Thread-safe. */
+/** Answers verification requests and dry runs from this node's store, leader or not. Thread-safe. */
 public final class HomeVerifyService implements AutoCloseable {
     private static final int MAX_SCAN_BYTES = 16 << 20;
 
     private final DocumentStore store;
     private final VerifyExecutor executor = new VerifyExecutor();
 
-    public HomeVerifyService(Endpoint endpoint, DocumentStore store) {
+    public HomeVerifyService(Endpoint endpoint, DocumentStore store, Settings settings) {
         this.store = store;
+        RebuildDryRun dryRun = new RebuildDryRun(store, settings);
+        endpoint.onRequest(
+                DryRunRequest.class,
+                Runnable::run,
+                (_, request) -> executor.submitScan(() -> dryRun.checkPage(request)));
         endpoint.onRequest(
                 StoreChecksumRequest.class,
                 Runnable::run,

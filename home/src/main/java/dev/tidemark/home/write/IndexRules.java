@@ -21,10 +21,7 @@ final class IndexRules {
     IndexRules(IndexMetadata index, Settings settings) {
         indexId = index.id();
         // A rebuild that no region has switched to may still be aborted, so its setting does not apply yet.
-        int newestActiveNumber = index.activeGenerations().values().stream()
-                .reduce(index.generations().getFirst().number(), Math::max);
-        deletedIdPolicy = DeletedIdPolicy.of(
-                index.findGeneration(newestActiveNumber).orElseThrow().layout());
+        deletedIdPolicy = DeletedIdPolicy.of(index.getNewestActiveGeneration().layout());
         schemas = index.generations().stream()
                 .map(generation -> Schema.of(generation.layout()))
                 .distinct()

@@ -24,7 +24,9 @@ import dev.tidemark.home.api.GetRebuildRequest;
 import dev.tidemark.home.api.GetReplicationRequest;
 import dev.tidemark.home.api.RebuildStatus;
 import dev.tidemark.home.api.RebuildStatus.State;
+import dev.tidemark.home.api.ReleaseGenerationRequest;
 import dev.tidemark.home.api.ReplicationStatus;
+import dev.tidemark.home.api.RollBackRebuildRequest;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.transport.Request;
@@ -229,8 +231,57 @@ class RebuildTest {
     }
 
     @Test
+    void returnsASwitchedRegionToThePreviousLayoutUnderAHigherNumber() {
+        beginRebuild("{'cutover':'manual','settings':{'number_of_shards':5}}");
+        assertThat(getIndex().listHeldGenerations("us"))
+                .extracting(Generation::number)
+                .containsExactly(1, 2);
+        home.call(new AllowCutoverRequest(INDEX_NAME, "us"));
+        List.of("eu", "us", "eu").forEach(this::reportReady);
+        assertThat(getIndex().listHeldGenerations("us"))
+                .extracting(Generation::number)
+                .containsExactly(2, 1);
+        Tick tickBeforeRollback = home.getApplied().tick();
+
+        home.call(new RollBackRebuildRequest(INDEX_NAME));
+        assertThat(getIndex().listHeldGenerations("eu"))
+                .extracting(Generation::publicNumber)
+                .containsExactly(3);
+        reportRegion("us", (shard, _) -> createFollowingReplica(shard, tickBeforeRollback));
+        assertThat(getIndex().getActiveGeneration("us").publicNumber()).isEqualTo(2);
+        assertFailure(new AbortRebuildRequest(INDEX_NAME), 409);
+        assertFailure(new RollBackRebuildRequest(INDEX_NAME), 409);
+        List.of("us", "us", "eu").forEach(this::reportReady);
+
+        assertThat(getIndex().generations()).extracting(Generation::number).containsExactly(1);
+        assertThat(getStatus().generation()).isEqualTo(3);
+        assertThat(getStatus().state()).isEqualTo(RebuildStatus.State.ACTIVE);
+        assertThat(beginRebuild("{}").number()).isEqualTo(4);
+    }
+
+    @Test
+    void keepsThePreviousGenerationForTheGivenTimeAfterTheLastCutover() {
+        beginRebuild("{'keep_previous':'1m'}");
+        home.simulation.runFor(Duration.ofMinutes(2));
+        List.of("us", "eu", "us").forEach(this::reportReady);
+        home.simulation.runFor(Duration.ofSeconds(58));
+        reportReady("us");
+        assertThat(getIndex().generations()).hasSize(2);
+        home.simulation.runFor(Duration.ofSeconds(3));
+        reportReady("us");
+        assertThat(getIndex().generations()).hasSize(1);
+        assertFailure(new RollBackRebuildRequest(INDEX_NAME), 409);
+
+        beginRebuild("{'keep_previous':'1h'}");
+        List.of("us", "eu").forEach(this::reportReady);
+        home.call(new ReleaseGenerationRequest(INDEX_NAME));
+        assertThat(getIndex().generations()).extracting(Generation::number).containsExactly(3);
+    }
+
+    @Test
     void rejectsMalformedRequests() {
-        for (String body : List.of("{'source':'disk'}", "{'cutover':true}", "{'other':1}", "[]", "{")) {
+        for (String body : List.of(
+                "{'source':'disk'}", "{'cutover':true}", "{'other':1}", "{'keep_previous':'long'}", "[]", "{")) {
             assertFailure(new BeginRebuildRequest(INDEX_NAME, encodeJson(body)), 400);
         }
         assertFailure(new BeginRebuildRequest("unknown", new byte[0]), 404);
@@ -279,7 +330,7 @@ class RebuildTest {
         Tick tick = home.getApplied().tick();
         LinkStatus link = new LinkStatus("us-1", "us", List.of(), tick.seqNo(), 0, 0, 0, false);
         Map<String, Integer> generations =
-                Map.of(INDEX_NAME, index.getActiveGeneration(region).number());
+                Map.of(INDEX_NAME, index.getActiveGeneration(region).publicNumber());
         home.call(new RegionReport(
                 new RegionStatus(region, region + "-1", tick, 100L, generations, link, replicas, List.of())));
     }

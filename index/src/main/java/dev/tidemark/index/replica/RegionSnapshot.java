@@ -96,7 +96,7 @@ final class RegionSnapshot {
         return shards;
     }
 
-    /** Returns the generation of {@code shard}, if the region serves it at the point, or serves or builds it now. */
+    /** Returns the generation of {@code shard}, if the region serves it at the point, or holds it now. */
     Optional<Generation> findGeneration(ShardId shard) {
         return findCurrentGeneration(shard).or(() -> findPointGeneration(shard));
     }
@@ -218,10 +218,7 @@ final class RegionSnapshot {
     }
 
     private Optional<Generation> findCurrentGeneration(ShardId shard) {
-        return findLatestIndex(shard)
-                .filter(index -> index.getTargetGeneration().number() == shard.generation()
-                        || index.getActiveGeneration(node.region()).number() == shard.generation())
-                .flatMap(index -> index.findGeneration(shard.generation()));
+        return findLatestIndex(shard).flatMap(index -> index.findHeldGeneration(node.region(), shard.generation()));
     }
 
     private Optional<Generation> findPointGeneration(ShardId shard) {

@@ -129,7 +129,8 @@ final class ModelHome {
     }
 
     private void appendCatalog(List<Generation> generations, int activeGeneration) {
-        Rebuild rebuild = new Rebuild(highestGeneration, Rebuild.State.STARTED, false, List.of(), null, List.of());
+        Rebuild rebuild =
+                new Rebuild(highestGeneration, Rebuild.State.STARTED, false, List.of(), null, List.of(), null, 0);
         IndexMetadata index =
                 new IndexMetadata(INDEX_ID, "listings", generations, Map.of(REGION, activeGeneration), rebuild);
         Catalog catalog = new Catalog(++seqNo, history, topology, List.of(index), Settings.DEFAULTS);

@@ -24,10 +24,13 @@ final class IndexAdmin {
     private final boolean allowRecreate;
     private final AtomicInteger requestCount = new AtomicInteger();
 
-    /** These two are confined to the thread that calls {@link #advanceRebuild}. */
+    /** These three are confined to the thread that calls {@link #advanceRebuild}. */
     private final SplittableRandom random;
 
     private int layout;
+
+    /** The latest generation that is known to have replaced the one just before it. */
+    private long reversibleGeneration;
 
     IndexAdmin(Recorder recorder, List<Gateway> gateways, String index, boolean allowRecreate, long seed) {
         this.recorder = recorder;
@@ -50,23 +53,44 @@ final class IndexAdmin {
         }
     }
 
-    /** Starts a rebuild to the next layout. If one is running, it lets it switch or sometimes aborts it. */
+    /** Starts a rebuild to the next layout. If one is running, it lets it switch or sometimes aborts it. Some are rolled back. */
     void advanceRebuild() {
+        if (random.nextInt(3) == 0 && tryRollBack()) {
+            return;
+        }
         layout = (layout + 1) % AuditIndex.LAYOUT_COUNT;
         String members = ", \"source\": \"" + (random.nextBoolean() ? "home" : "local") + "\", \"cutover\": \""
-                + (random.nextInt(5) == 0 ? "manual" : "auto") + "\"";
-        checkRebuildNotFailed(fetchJson("GET", path + "/_rebuild", ""));
+                + (random.nextInt(5) == 0 ? "manual" : "auto") + "\", \"keep_previous\": \""
+                + (random.nextBoolean() ? "20s" : "0s") + "\"";
+        JsonNode previous = fetchJson("GET", path + "/_rebuild", "");
+        checkRebuildNotFailed(previous);
         JsonNode result =
                 fetchJson("POST", path + "/_rebuild", AuditIndex.createLayout(layout, allowRecreate, members));
         int status = result.path("status").asInt(0);
         recorder.checkNow(Promise.RESPONSE_FORMAT, status != 400 && status != 500, "a rebuild returned " + result);
         if (result.has("generation")) {
-            recorder.layoutsByGeneration.put(result.path("generation").asLong(), layout);
+            long generation = result.path("generation").asLong();
+            recorder.layoutsByGeneration.put(generation, layout);
+            if (previous.path("state").asString("").equals("active")
+                    && previous.path("generation").asLong() == generation - 1) {
+                reversibleGeneration = generation;
+            }
         } else if (random.nextInt(4) == 0) {
             fetchJson("DELETE", path + "/_rebuild", "");
         } else {
             fetchJson("POST", path + "/_rebuild/_cutover", "");
         }
+    }
+
+    private boolean tryRollBack() {
+        long generation = fetchJson("POST", path + "/_rebuild/_rollback", "")
+                .path("generation")
+                .asLong(0);
+        Integer restoredLayout = recorder.layoutsByGeneration.get(generation - 2);
+        if (generation == reversibleGeneration + 1 && restoredLayout != null) {
+            recorder.layoutsByGeneration.put(generation, restoredLayout);
+        }
+        return generation > 0;
     }
 
     @Nullable

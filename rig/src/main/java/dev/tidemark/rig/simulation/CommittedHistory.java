@@ -91,13 +91,11 @@ final class CommittedHistory {
         return catalogs.tailMap(catalogs.floorKey(seqNo)).keySet();
     }
 
-    /** Returns the nodes that hold {@code shard} at {@code seqNo}, if {@code region} then serves or builds it. */
+    /** Returns the nodes that hold {@code shard} at {@code seqNo}, if {@code region} then holds it. */
     List<String> listHolders(String region, ShardId shard, long seqNo) {
         return getCatalogAt(seqNo)
                 .findIndex(shard.indexId())
-                .filter(index -> index.getActiveGeneration(region).number() == shard.generation()
-                        || index.getTargetGeneration().number() == shard.generation())
-                .flatMap(index -> index.findGeneration(shard.generation()))
+                .flatMap(index -> index.findHeldGeneration(region, shard.generation()))
                 .map(generation -> generation.listReplicaNodes(region, shard.shardNumber()))
                 .orElse(List.of());
     }

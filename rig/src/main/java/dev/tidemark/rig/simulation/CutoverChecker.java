@@ -2,6 +2,7 @@ package dev.tidemark.rig.simulation;
 
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
+import java.lang.ref.Reference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,11 +66,22 @@ final class CutoverChecker extends Checker {
                 .toList();
         for (ShardId shard : switchedShards) {
             if (previousShards.stream()
-                    .anyMatch(old -> old.indexId() == shard.indexId() && old.generation() > shard.generation())) {
+                    .anyMatch(old -> old.indexId() == shard.indexId()
+                            && getPublicNumber(old, previousSeqNo) >= getPublicNumber(shard, seqNo))) {
                 reportViolation("region " + region + " returns to the older generation of shard " + shard);
             }
         }
-        return switchedShards.stream().filter(shard -> shard.generation() > 1).toList();
+        return switchedShards.stream()
+                .filter(shard -> getPublicNumber(shard, seqNo) > 1)
+                .toList();
+    }
+
+    private int getPublicNumber(ShardId shard, long seqNo) {
+        return history.getCatalogAt(seqNo)
+                .findIndex(shard.indexId())
+                .flatMap(index -> index.findGeneration(shard.generation()))
+                .orElseThrow()
+                .publicNumber();
     }
 
     private NavigableSet<Long> getHeldSeqNos(String region, ShardId shard) {

@@ -82,6 +82,7 @@ final class FaultInjector {
             case HOME_REBUILD -> beginRebuild("home");
             case LOCAL_REBUILD -> beginRebuild("local");
             case ABORTED_REBUILD -> abortRebuild(beginRebuild("auto"));
+            case ROLLED_BACK_REBUILD -> rollBackRebuild(workload.selectIndexName());
             case REPLICA_COUNT_CHANGE -> workload.setReplicaCount(workload.selectIndexName(), random.nextInt(3));
             case RELAY_REPLACEMENT -> replaceRelay();
             case INDEX_NODE_DRAIN -> drainUnlessRelay(node.getSpec());
@@ -135,6 +136,11 @@ final class FaultInjector {
         workload.beginRebuild(indexName, source, random.nextInt(5) == 0 ? "manual" : "auto");
         scheduleUndo(1, () -> workload.allowCutover(indexName));
         return indexName;
+    }
+
+    private void rollBackRebuild(String indexName) {
+        workload.beginReversibleRebuild(indexName);
+        scheduleUndo(1, () -> workload.rollBackRebuild(indexName));
     }
 
     private void abortRebuild(String indexName) {

@@ -28,6 +28,7 @@ enum FaultKind {
     HOME_REBUILD,
     LOCAL_REBUILD,
     ABORTED_REBUILD,
+    ROLLED_BACK_REBUILD,
     /** Changes {@code number_of_replicas}, after which home adds, drops and moves replicas. */
     REPLICA_COUNT_CHANGE,
     /** Drains a voting relay, so that a leaf relay replaces it, in a scenario that has one. */

@@ -19,6 +19,7 @@ import dev.tidemark.home.api.DrainNodeRequest;
 import dev.tidemark.home.api.GetNodesRequest;
 import dev.tidemark.home.api.RemoveNodeRequest;
 import dev.tidemark.home.api.ReseedRequest;
+import dev.tidemark.home.api.RollBackRebuildRequest;
 import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteResult;
@@ -126,6 +127,15 @@ final class Workload {
 
     void removeNode(String node) {
         callHome(new RemoveNodeRequest(node));
+    }
+
+    void rollBackRebuild(String name) {
+        callHome(new RollBackRebuildRequest(name));
+    }
+
+    /** Begins a rebuild that regions can take back for up to 3 s after the last cutover. */
+    void beginReversibleRebuild(String name) {
+        beginRebuild(name, drawSettings() + ",\"keep_previous\":\"" + random.nextInt(4) + "s\"", "auto", "auto");
     }
 
     void abortRebuild(String name) {

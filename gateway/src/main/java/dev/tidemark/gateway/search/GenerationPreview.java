@@ -1,0 +1,78 @@
+package dev.tidemark.gateway.search;
+
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.gateway.read.ReadPoint;
+import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.transport.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Directs one read to the generation with {@code publicNumber}, which its region has built or retained. */
+record GenerationPreview(String indexName, String region, int publicNumber) {
+    static final String PARAMETER = "generation";
+
+    ReadSession wrapSession(ReadSession session) {
+        return new PreviewSession(session, activateGeneration(session.getCatalog()), region);
+    }
+
+    ResponseWriter wrapWriter(ResponseWriter writer) {
+        return (point, memoryReserver) -> writer.writeResponse(
+                new ReadPoint(
+                        region, point.tick(), activateGeneration(point.catalog()), point.lagMs(), point.stale(), true),
+                memoryReserver);
+    }
+
+    /** Returns a catalog of the one index, in which the region serves the generation. */
+    private Catalog activateGeneration(Catalog catalog) {
+        IndexMetadata index = catalog.getIndex(indexName);
+        List<Generation> held = index.listHeldGenerations(region);
+        Generation generation = held.stream()
+                .filter(candidate -> candidate.publicNumber() == publicNumber)
+                .findFirst()
+                .orElseThrow(() -> new ApiException(
+                        404,
+                        "resource_not_found_exception",
+                        "region [" + region + "] has no [generation] " + publicNumber + " of index [" + indexName
+                                + "]; it has "
+                                + held.stream().map(Generation::publicNumber).toList()));
+        IndexMetadata previewed =
+                index.withGenerations(index.generations(), Map.of(region, generation.number()), index.rebuild());
+        return new Catalog(
+                catalog.seqNo(), catalog.history(), catalog.topology(), List.of(previewed), catalog.settings());
+    }
+
+    private record PreviewSession(ReadSession session, Catalog catalog, String region) implements ReadSession {
+        @Override
+        public long getWatermark() {
+            return session.getWatermark();
+        }
+
+        @Override
+        public Catalog getCatalog() {
+            return catalog;
+        }
+
+        @Override
+        public Generation getActiveGeneration(IndexMetadata index) {
+            return index.getActiveGeneration(region);
+        }
+
+        @Override
+        public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
+                List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
+            return session.scatter(shards, laterRound, requestFactory);
+        }
+
+        @Override
+        public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
+                List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
+            return session.callNodes(requests, replacementFactory);
+        }
+    }
+}
