@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             VerifyCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            ExportCommand.class,
             ReseedCommand.class,
             SimulateCommand.class,
             BenchCommand.class,

@@ -13,6 +13,7 @@ import dev.tidemark.rig.local.LocalClusterSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,6 +58,10 @@ class BackupIT {
         cluster.createIndex("items", TWO_SHARDS);
         Map<String, Long> expected = new TreeMap<>();
         long savedSeqNo = putDocument(expected, "items", "first");
+        cluster.createIndex("exported", "{}");
+        for (String id : List.of("kept", "changed", "deleted")) {
+            cluster.execute(HOME, "PUT", "/exported/_doc/" + id, "{}");
+        }
         Path backup = processes.getDirectory().resolve("backup");
         CompletableFuture<String> command =
                 CompletableFuture.supplyAsync(() -> runCommand(0, "backup", "--url", getUrl(), "--to", backup));
@@ -67,6 +72,8 @@ class BackupIT {
         long backupSeqNo = Backup.openBackup(backup).manifest().seqNo();
         assertThat(backupSeqNo).isGreaterThanOrEqualTo(savedSeqNo);
         expected.values().removeIf(seqNo -> seqNo > backupSeqNo);
+        cluster.execute(HOME, "PUT", "/exported/_doc/changed?version=70&version_type=external", "{\"price\":1.50}");
+        cluster.execute(HOME, "DELETE", "/exported/_doc/deleted", "");
         View lost = writeLostRecords();
 
         assertThat(restoreNode(1, backup, logNodes.getFirst(), "--replace")).contains("in use by another process");
@@ -82,6 +89,10 @@ class BackupIT {
         assertThat(putDocument(expected, "items", "after-restore")).isGreaterThan(lost.watermark());
         checkRefusedFreshness("items");
 
+        Path exportFile = processes.getDirectory().resolve("exported.ndjson");
+        assertThat(runCommand(
+                        0, "export", "--url", getUrl(), "--backup", backup, "--index", "exported", "--to", exportFile))
+                .contains("exported 1 documents and 1 deletes");
         processes.cutRegion(REMOTE);
         waitFor("the re-seed").until(() -> send(HOME, "POST", "/_reseed", "").status() == 202);
         awaitReseed(HOME, "items", lost, expected);
@@ -90,6 +101,12 @@ class BackupIT {
         awaitReseed(REMOTE, "items", lost, expected);
         assertThat(send(REMOTE, "GET", "/lost/_count", "").status()).isEqualTo(404);
         checkLiveCluster("items", expected);
+
+        runCommand(0, "load", "--url", getUrl(), "--index", "exported", exportFile);
+        assertThat(new String(send(HOME, "GET", "/exported/_doc/changed", "").body(), StandardCharsets.UTF_8))
+                .contains("\"_version\":70", "{\"price\":1.50}");
+        assertThat(send(HOME, "GET", "/exported/_doc/deleted", "").status()).isEqualTo(404);
+        assertThat(send(HOME, "GET", "/exported/_doc/kept", "").status()).isEqualTo(200);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tidemark.home.backup;
 
+import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
 import dev.tidemark.home.consensus.CheckpointDownload;
@@ -22,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -72,6 +74,11 @@ public record Backup(Path directory, Manifest manifest) {
             throw new IOException(directory + " is not a complete backup: it has no file [" + MANIFEST_NAME + "]");
         }
         return new Backup(directory, getManifestFile(directory).readValue().orElseThrow());
+    }
+
+    /** An index that the backup lacks has no documents. */
+    public void scanDocuments(String indexName, IOConsumer<List<DocumentRecord>> consumer) throws IOException {
+        StoreCheckpoint.scanDocuments(directory.resolve(STORE_NAME), indexName, consumer);
     }
 
     public long getByteCount() {

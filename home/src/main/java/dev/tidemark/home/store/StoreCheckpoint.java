@@ -1,7 +1,13 @@
 package dev.tidemark.home.store;
 
+import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.apache.lucene.util.IOConsumer;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 
@@ -10,7 +16,32 @@ public final class StoreCheckpoint {
     /** Enough for a store that is opened only to read or replace its {@link AppliedState}. */
     public static final long MEMORY_BYTES = 32 << 20;
 
+    private static final int SCAN_BYTES = 4 << 20;
+
     private StoreCheckpoint() {}
+
+    /** Passes all documents and tombstones of an index in {@code directory} to {@code consumer}, a few megabytes at a time. */
+    public static void scanDocuments(Path directory, String indexName, IOConsumer<List<DocumentRecord>> consumer)
+            throws IOException {
+        try (StoreOptions options = new StoreOptions(MEMORY_BYTES, () -> {});
+                Database database = new Database(directory, options, true);
+                ReadOptions readOptions = new ReadOptions()) {
+            IndexMetadata index = database.readState(readOptions)
+                    .orElseThrow()
+                    .catalog()
+                    .findIndex(indexName)
+                    .orElse(null);
+            for (long startHash = 0; index != null && startHash < HashRange.HASH_COUNT; ) {
+                HashRange range = new HashRange(startHash, HashRange.HASH_COUNT);
+                RangeScan scan = database.scanRange(new BackfillRequest(index.id(), range, 0, 0, SCAN_BYTES), 0)
+                        .orElseThrow();
+                consumer.accept(scan.records());
+                startHash = scan.range().end();
+            }
+        } catch (RocksDBException e) {
+            throw new IOException("corrupt checkpoint " + directory + ": " + e.getMessage(), e);
+        }
+    }
 
     /** Verifies the block checksums of every table file in {@code directory}, and returns the state. */
     public static AppliedState verifyCheckpoint(Path directory) throws IOException {

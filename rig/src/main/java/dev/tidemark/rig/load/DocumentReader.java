@@ -14,10 +14,13 @@ import tools.jackson.databind.node.ObjectNode;
 public final class DocumentReader {
     private static final String METADATA_ID_FIELD = "_id";
     private static final String METADATA_VERSION_FIELD = "_version";
+    /** Holds the whole document in a row of {@code tidemark export}, or null for a delete. */
+    private static final String METADATA_SOURCE_FIELD = "_source";
+
     static final Set<String> METADATA_FIELDS = Set.of(METADATA_ID_FIELD, METADATA_VERSION_FIELD);
 
-    /** {@code version} is 1 if the file has no version field. */
-    public record Document(long lineNumber, String id, long version, ObjectNode source) {}
+    /** {@code version} is 1 if the file has no version field. {@code source} is a null node for a delete. */
+    public record Document(long lineNumber, String id, long version, JsonNode source) {}
 
     private final InputFile file;
     private final SourceConverter converter;
@@ -51,6 +54,10 @@ public final class DocumentReader {
 
     /** Fails if the first rows leave the type of a field ambiguous. */
     public static ObjectNode proposeMappings(InputFile file, Consumer<String> log) throws IOException {
+        if (file.getSample().stream().anyMatch(row -> row.fields().has(METADATA_SOURCE_FIELD))) {
+            throw new IOException(
+                    file.getPath() + " has rows with [_source], which need an existing index or --mappings");
+        }
         return new MappingProposal(file, log).proposeMappings();
     }
 
@@ -118,6 +125,10 @@ public final class DocumentReader {
 
     private Document convertRow(Row.Parsed row) {
         ObjectNode source = row.fields();
+        JsonNode exportedSource = source.path(METADATA_SOURCE_FIELD);
+        if (exportedSource.isObject() || exportedSource.isNull()) {
+            return new Document(row.lineNumber(), getId(source), getVersion(source), exportedSource);
+        }
         Document document = new Document(row.lineNumber(), getId(source), getVersion(source), source);
         converter.convertSource(source.remove(METADATA_FIELDS));
         return document;

@@ -39,6 +39,7 @@ public final class DocumentUpload {
     /** {@code replacedCount} of the saved rows replaced a document or an earlier row with the same id. */
     public record Totals(long savedCount, long replacedCount, long outdatedCount, long rejectedCount) {}
 
+    /** An empty {@code source} deletes the document. */
     private record Item(long lineNumber, String id, long version, byte[] source) {}
 
     private static final class Lane {
@@ -115,7 +116,9 @@ public final class DocumentUpload {
                             document.lineNumber(),
                             document.id(),
                             document.version(),
-                            Json.MAPPER.writeValueAsBytes(document.source())));
+                            document.source().isNull()
+                                    ? new byte[0]
+                                    : Json.MAPPER.writeValueAsBytes(document.source())));
         }
         for (Lane lane : lanes) {
             lane.flushItems();
@@ -131,10 +134,13 @@ public final class DocumentUpload {
             Map<String, Object> action = versioning == Versioning.OVERWRITE
                     ? Map.of("_id", item.id())
                     : Map.of("_id", item.id(), "version", item.version(), "version_type", "external_gte");
-            lines.writeBytes(Json.MAPPER.writeValueAsBytes(Map.of("index", action)));
+            boolean deletes = item.source().length == 0;
+            lines.writeBytes(Json.MAPPER.writeValueAsBytes(Map.of(deletes ? "delete" : "index", action)));
             lines.write('\n');
-            lines.writeBytes(item.source());
-            lines.write('\n');
+            if (!deletes) {
+                lines.writeBytes(item.source());
+                lines.write('\n');
+            }
         }
         return RestRequest.createBulk(bulkPath, lines.toByteArray());
     }
