@@ -51,3 +51,25 @@ against 14 to 19 on an idle one, which made searches more costly and left the me
 rebuild. Only merges of 512 MB or more yield now, and a tier has 4 segments, from a floor of 16 MB in place of 4.
 
 Peer copies of a building generation are paced too, and move chunks of 256 KB: an array of 1 MB is a humongous allocation in a 4 GB heap.
+
+## One copy builds, and searches avoid it
+One replica of each shard builds, and the others take its files before they follow the live stream. The builders are spread over all nodes.
+[The alternative](cpu-scheduler-one-copy.patch) puts them all on one copy's nodes, which the relays then name as lagging, so that no search goes there.
+
+[`pinned_region.py rebuild`](../docs/pinned-region.md) on an otherwise idle machine: four index nodes of three cores, four copies of 700,000 listings, 14,000
+searches/s and 3,000 writes/s, which is a third of the cores. Three runs each, alternately, at `421d15e`. The host withheld CPU in the first two runs of
+the first column. No request failed.
+
+| | spread | one copy |
+| --- | --- | --- |
+| Search p99 before, ms | 18.9, 11.8, 10.8 | 15.0, 11.5, 10.9 |
+| In the rebuild's first 30 s | 146, 42.8, 40.5 | 13.6, 12.4, 12.8 |
+| Lag p99.9, ms | 285, 182, 182 | 156, 148, 151 |
+| Seconds until the cutover | 38.6, 32.4, 24.5 | 45.0, 42.2, 40.2 |
+
+At this load the alternative is clearly gentler. The traffic ended 30 s into the rebuild, so only one run, the last of the first column, had its
+cutover under load. The spread runs were worst in their first seconds, while the compiler took 0.5 cores for the rebuild's code. No scheduler
+controls that, and `-XX:CICompilerCount=6`, which shortened the warm-up, made it worse.
+
+The builders stay spread. At the regional peak an index node is two thirds busy, so a third more searches would cost the other copies about 1.3 cores
+each, which is more than the rebuild takes from them now. With two copies it would double their searches. That is an estimate.

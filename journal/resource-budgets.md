@@ -35,3 +35,6 @@ work of every other region.
 | Compound files for small segments | Bounds nothing: 1,000 shards of 1 GB have 15,000 large segments. |
 | Compound files always | Every flush and merge writes its bytes twice. |
 | **Compound files once segments use an eighth of the limit** (chosen) | A node with few shards pays nothing. Segments that were copied from a less crowded peer can still add up, so at three quarters a replica fails, and the process lives. |
+
+The same load then ran for 170 s with at most 13,400 mappings. But on a saturated machine the node fell over 30 s behind. Its relay probed each of the 900
+subscriptions every 15 ms while a tick was unacknowledged, which filled the node's inbound queue: 2.6 million messages were dropped. Those probes now back off.

@@ -119,9 +119,18 @@ final class FrameSender {
 
     void sendHeartbeatIfDue(long headSeqNo) {
         if (context.loop().getNanoTime() - lastSentNanos
-                >= (needsTailProbe() ? TAIL_PROBE_NANOS : context.loop().scaleTimeout(HEARTBEAT_NANOS))) {
+                >= (needsTailProbe()
+                        ? computeProbeIntervalNanos()
+                        : context.loop().scaleTimeout(HEARTBEAT_NANOS))) {
             sendHeartbeat(headSeqNo);
         }
+    }
+
+    /** An index node has a subscription per replica, and probes at a fixed rate would fill the queue of one that is slow. */
+    private long computeProbeIntervalNanos() {
+        long waitedNanos =
+                lastSentNanos - unacknowledged.firstEntry().getValue().sentNanos();
+        return pacer != null ? TAIL_PROBE_NANOS : Math.clamp(waitedNanos / 2, TAIL_PROBE_NANOS, EXPIRY_NANOS / 5);
     }
 
     /** Inside a region, a tick follows any other frame in time to reveal its loss. */
