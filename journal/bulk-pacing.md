@@ -1,5 +1,7 @@
 # Pacing backfills beside the live stream
 
+2027-01-08. **Decision:** a relay paces chunk requests by queueing delay, and the live stream is paced by what its link delivers.
+
 ## The problem
 A rebuild from home moves every document over the link that carries the live stream. The link's capacity is unknown
 and changes, and the two lanes may or may not share a queue. Unpaced, a backfill fills the queue and live lag rises by
@@ -142,7 +144,46 @@ has not been measured. To use the link, the work must shrink. The new generation
 has yet to request, since their chunks will contain them; that halves its live work on average. It changes the modelled rules for
 resuming after a crash, so it needs the model first.
 
+## When the writes exceed the link
+
+Two failures had one cause. With 4,000 writes/s on a link limited to 1 Mbit/s, a region became unreachable, and stayed so for over 30 s after
+the limit was lifted. And after a paused gateway had resumed, lag reached 3.9 s ([fault-campaign.md](fault-campaign.md)).
+
+`SendPacer` never went below 1.3 times the *log's* rate, and allowed 12 MB in flight until it had measured the link. When the log was faster than
+the link, statuses were delayed or dropped, the relay changed its parent, and the new subscription sent the same records again, as fast.
+We had blamed flow control for admitting the burst. It did bound the backlog, but the link's goodput collapsed under it.
+
+| change | reason |
+| --- | --- |
+| The floor is 1.4 times what the link *delivered* without a backlog, and ends when the link blocks | It still protects the stream from a queue that other traffic causes. |
+| Sending stops while a frame is 0.5 s overdue | A window in bytes is wrong by as much as the rate is. |
+| A subscriber that is over 4 s behind gets a probe of 64 KiB first, and no padding | Every retry began with a burst of a minute of such a link. The probe costs a replay one round trip. |
+| A relay opens no subscription while the source's statuses are over 250 ms late | The other changes sufficed in the simulation, but not on real processes. `ss` showed all three log nodes sending to the region at once. |
+| Growth fades as the queue approaches 10 ms; a new subscription starts from the log's *least* recent rate | Together they took the first burst below from 2.9 s to 1.3 s. |
+| A round lasts for at least 64 KiB, whose transmission time adds to the target delay | On a busy machine, noise kept the rate at its minimum after the link was repaired. |
+| Below 128 Mbit/s, growth accelerates to 50% per round | A repaired link is found in seconds. |
+
+`CapacitySimulationTest`, 250 ms, 200 Mbit/s:
+
+| case | before | after |
+| --- | --- | --- |
+| 72 Mbit/s and 6 s of held writes, a queue of 50 ms: maximum lag, dropped bytes | 5.8 s and growing, 279 MB | 1.3 s, 0.2 MB |
+| 100 Mbit/s and 2 s of held writes | 5.8 s, 357 MB | 1.0 s, 1.1 MB |
+| 10 Mbit/s of writes on 2 Mbit/s, a deep queue: the link's queue after 20 s | 79 s | under 5 s |
+
+On real processes with 4,000 writes/s, one run each on a busy machine, records took 55% of a link of 2.5 Mbit/s before, falling to 20%, and 77% after. At 1 Mbit/s they
+took none, and then 44%; statuses alone take a quarter of such a link. The region stayed reachable, and was catching up about 12 s after the limit ended.
+
+With 72 Mbit/s and 2 s of held writes, the campaign's own figures, the old pacer stayed at 0.7 s. So the simulation shows the mechanism, and needs a
+larger burst than the real link did. It has no congestion window, and no cold nodes.
+
+The first probe counted retransmissions as sent bytes, and so never ended after a loss. `ChannelSimulationTest` found that.
+
+**Not kept: a rate that stays near what the link has shown,** starting at 32 Mbit/s and growing by 25% per round. It is safer on a slow link with a
+short queue, but a jump from idle to 70 Mbit/s then cost 949 ms of lag instead of 265. The pacer therefore still assumes 128 Mbit/s until the link queues.
+
 ## Known limits
+- On a link under 128 Mbit/s with a short queue, the first large burst of writes overflows the queue.
 - With the live stream above half of a link that is shared per host, finding the capacity can cost it two round trips.
 - The bulk lane takes about 15 s to fill a 200 Mbit/s link. A sender that is short of CPU looks like a queue, and slows it.
 - Without pacing, a link with a short queue collapses. `backfill.adaptive: false` needs a `backfill.max_rate`.

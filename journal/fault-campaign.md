@@ -148,3 +148,4 @@ power loss of those nodes in 130 s. It began 40 s after a restart of every node.
 The audit found no wrong answer and no lost write, but **901 lag violations**. The eight that it printed took 3.7 to 3.9 s to reach `ap`, and were written just after a home gateway
 had resumed from a pause of 6 s. The guess, untested: the writes that it had held arrived as one burst, on cold nodes, and flow control admitted more than the link or `ap` could take.
 We gave the machines back without fetching their logs, so this needs a new run.
+A simulation later showed such lag, and its cause was the pacer of the live stream ([bulk-pacing.md](bulk-pacing.md#when-the-writes-exceed-the-link)).

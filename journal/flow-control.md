@@ -1,5 +1,8 @@
 # Flow control
 
+2027-01-08. **Decision:** a window on each region's backlog, in five named states. Flow control protects a region from *more* load, and
+does not slow established writers for a region that has a fault. The last section has this design; those before it are its history.
+
 ## The problem
 
 Home can save several times the writes that a small region can index. Without a limit, a bulk load turns the difference
@@ -128,3 +131,44 @@ slowest region of the bulk test (400 writes/s, a step every 0.5 s) peaks at 2.2 
 promise at any threshold, and a lower one would throttle every region for each cold restart. What was wrong was counting the *slowest* copy: with 15
 copies of each shard, any one of a hundred could throttle all writers. Only the second most advanced copy of a shard counts now. The relays still
 keep the log for a slower one.
+
+## Five states in place of the rules
+
+Each section above added a rule, and the state was inferred from six timestamps. In `FlowControlTest` the rules contradicted each other:
+a stall of over 10 s dropped the limit on an overload, and a region that became very slow held every writer to `write.min_rate`.
+
+What was missing was one distinction. A backlog means either that the load has risen, which a limit cures, or that the region has become slower,
+which it does not. The *baseline*, the rate at which the region was last current for 6 s, tells them apart. A stall and a severe slowdown are then
+one state, with no timeout. Its limit grows quadratically, so that a short stall admits almost nothing extra and a long one does not hold
+back the morning's traffic. A fixed timeout would only have moved the discontinuity.
+
+| case | before | after |
+| --- | --- | --- |
+| 9,000 offered and 1,500 applied; lag as long after a stall as it lasted, for 9, 12 and 25 s | 1.3, 12.5 and 36.4 s | 1.3, 1.4 and 1.4 s |
+| 3,000 steady; the region applies 30, 100 or 1,000 for 15 s: refused writes | 31,860, 28,140 and 26,310 | 0, with acknowledgements within 26 ms |
+| The same: maximum lag | 15.0, 14.6 and **4.3 s** | 15.0, 14.6 and **10.1 s** |
+| 3,000 steady; the region applies 2,100: maximum lag | 1.9 s | 2.1 s |
+| Four bulk loads, then 40% less capacity: maximum lag | 2.4 to 2.9 s | 2.6 to 2.8 s |
+| A bulk load under `edge_ngram`: maximum lag | 5.0 s | 1.5 s |
+| Three times what a relay's disk takes, for 8 s (`CapacitySimulationTest`) | 6.7 s and growing | 2.8 s |
+
+The bold cells are the price: a region at a third of its speed now falls further behind, and the other regions' writers notice nothing.
+The last row was found by giving the simulation capacity. The read point waits for the relays' sync, which no report contained.
+
+| | before | after |
+| --- | --- | --- |
+| Controllers per region | The window, the stall rule, and two `CatchUpLimit`s | One state machine |
+| Their constants | 20: 13 in `RegionRateLimit` and 7 in `CatchUpLimit` | 11 |
+| Removed | | The estimate of the link's delay, since the promise includes the link; three stall times; three ages of recovery; the second copy's two |
+
+**The second copy's limit is gone.** It began at 60 s of lag, so it never kept a copy fit to take over. At 3 s it would let any cold or slow
+node throttle all regions. Health reports the condition instead.
+
+**The cost.** Indexing 1 kB of English in a `LuceneWriter`, flushes included, took these µs of CPU time in three rounds on a busy machine:
+
+| `standard` | `english` | a custom chain | `edge_ngram` 1 to 3 | `edge_ngram` 1 to 20 |
+| --- | --- | --- | --- | --- |
+| 53, 53, 48 | 81, 56, 53 | 81, 68, 79 | 169, 136, 172 | 283, 250, 259 |
+
+So text counts once for each token that a word of six letters can become. The cost need not be exact, because capacity is measured in the same
+unit. It matters at the start of a load, and for `write.min_rate`. Only a mapping with a weight over 2 parses a source again for it.

@@ -128,7 +128,7 @@ public final class HomeChannel implements AutoCloseable {
             List<String> peers = context.getTopology().listLogNodes().stream()
                     .filter(node -> !node.equals(context.node().name()))
                     .toList();
-            subscriber.pollSources(peers, Role.LOG);
+            subscriber.pollSources(peers, Role.LOG, 0);
             repair.startRepair(subscriber.listLiveSources(peers, Role.LOG));
         }
     }

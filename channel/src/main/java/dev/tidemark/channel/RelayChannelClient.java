@@ -59,7 +59,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
         assignment = RelayAssignment.assignRelays(context.getTopology(), context.node());
         timers = List.of(
                 context.loop()
-                        .schedulePeriodically(POLL_INTERVAL, () -> subscriber.pollSources(listRelays(), Role.RELAY)),
+                        .schedulePeriodically(POLL_INTERVAL, () -> subscriber.pollSources(listRelays(), Role.RELAY, 0)),
                 context.loop().schedulePeriodically(SELECT_INTERVAL, this::updateSubscriptions));
     }
 

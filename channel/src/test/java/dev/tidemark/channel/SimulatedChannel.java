@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
+import dev.tidemark.channel.backfill.PacedBackfillRequest.TimedChunk;
 import dev.tidemark.channel.readpoint.RelayObserver;
 import dev.tidemark.channel.relay.RelayRole;
+import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
@@ -18,6 +20,7 @@ import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.simulation.FaultyDisk;
+import dev.tidemark.transport.simulation.ShapedLink;
 import dev.tidemark.transport.simulation.SimulatedDisk;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
@@ -71,7 +74,11 @@ public final class SimulatedChannel {
     }
 
     public ShapedLink shapeLink(double megabitsPerSecond) {
-        link = new ShapedLink(simulation, megabitsPerSecond);
+        link = new ShapedLink(simulation, megabitsPerSecond, payload -> switch (payload) {
+            case Frame frame -> frame.batch().payload().length;
+            case TimedChunk timed -> timed.chunk().payload().length;
+            default -> 0;
+        });
         return link;
     }
 

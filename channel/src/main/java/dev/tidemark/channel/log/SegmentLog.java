@@ -106,6 +106,10 @@ public final class SegmentLog implements AutoCloseable {
         return head.checkpoint().catalog().history();
     }
 
+    public long getSyncedSeqNo() {
+        return synced.afterSeqNo();
+    }
+
     public long getUnsyncedBytes() {
         return unsyncedBytes;
     }

@@ -98,11 +98,11 @@ final class ParentSelector {
     }
 
     void pollSources() {
-        subscriber.pollSources(listPeerNodes(), Role.RELAY);
+        subscriber.pollSources(listPeerNodes(), Role.RELAY, log.getHeadSeqNo());
         if (isVoting()) {
-            subscriber.pollSources(context.getTopology().listLogNodes(), Role.LOG);
+            subscriber.pollSources(context.getTopology().listLogNodes(), Role.LOG, log.getHeadSeqNo());
             if (isLeaderSilent() || upstreams.stream().noneMatch(this::isHealthyLogNode)) {
-                subscriber.pollSources(listRemoteRelays(), Role.RELAY);
+                subscriber.pollSources(listRemoteRelays(), Role.RELAY, log.getHeadSeqNo());
             }
         }
     }

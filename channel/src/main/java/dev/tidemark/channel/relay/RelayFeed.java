@@ -105,7 +105,9 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
                 liveWanBytes,
                 forwarder.getWanBytes(),
                 gapCount,
-                selector.hasHistoryMismatch());
+                selector.hasHistoryMismatch(),
+                false,
+                log.getSyncedSeqNo());
     }
 
     @Override
@@ -230,7 +232,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         if (isOpenTo(active, source)) {
             closeStream(successor);
             successor = null;
-        } else if (!isOpenTo(successor, source)) {
+        } else if (!isOpenTo(successor, source) && !subscriber.isLinkCongested(source)) {
             closeStream(successor);
             successor = subscriber.openStream(source, log.getHeadSeqNo(), log.getHistory(), null, this);
         }

@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,15 +56,11 @@ final class FrameSender {
     private long retransmitBudgetBytes = MAX_RETRANSMIT_BUDGET_BYTES;
     private long lastSentNanos;
 
-    private long lastHeardNanos;
+    private long lastReceivedNanos;
     private long newestEchoNanos;
 
     FrameSender(
-            RoleContext context,
-            Address subscriber,
-            Subscribe request,
-            LongSupplier logBytesPerSecond,
-            Counter retransmitCounter) {
+            RoleContext context, Address subscriber, Subscribe request, LogRate logRate, Counter retransmitCounter) {
         this.context = context;
         this.subscriber = subscriber;
         this.subscriptionId = request.subscriptionId();
@@ -73,20 +68,30 @@ final class FrameSender {
         this.retransmitCounter = retransmitCounter;
         this.minReorderNanos = context.isInRegion(subscriber.node()) ? LOCAL_REORDER_NANOS : WAN_REORDER_NANOS;
         this.reorderNanos = minReorderNanos;
-        this.lastHeardNanos = context.loop().getNanoTime();
-        this.newestEchoNanos = lastHeardNanos;
+        this.lastReceivedNanos = context.loop().getNanoTime();
+        this.newestEchoNanos = lastReceivedNanos;
 
-        this.pacer = context.isInRegion(subscriber.node()) ? null : new SendPacer(logBytesPerSecond, lastHeardNanos);
+        this.pacer = context.isInRegion(subscriber.node())
+                ? null
+                : new SendPacer(logRate, request.afterSeqNo(), lastReceivedNanos);
     }
 
     boolean canSend() {
-        return sentBytes < creditBytes && tryAdmit(sentBytes - receivedBytes);
+        long nowNanos = context.loop().getNanoTime();
+        return sentBytes < creditBytes
+                && (pacer == null
+                        ? sentBytes - receivedBytes < LOCAL_WINDOW_BYTES
+                        : pacer.tryAdmit(sentBytes, getInFlightNanos(nowNanos), nowNanos));
     }
 
-    private boolean tryAdmit(long inFlightBytes) {
-        return pacer == null
-                ? inFlightBytes < LOCAL_WINDOW_BYTES
-                : pacer.tryAdmit(inFlightBytes, context.loop().getNanoTime());
+    /** Returns the age of the first unacknowledged frame that no later message has overtaken, or 0. */
+    private long getInFlightNanos(long nowNanos) {
+        for (Frame frame : unacknowledged.values()) {
+            if (frame.sentNanos() - newestEchoNanos > 0) {
+                return nowNanos - frame.sentNanos();
+            }
+        }
+        return 0;
     }
 
     /** Records that the subscription has reached the head of the log. */
@@ -101,7 +106,7 @@ final class FrameSender {
     }
 
     boolean isExpired() {
-        return context.loop().getNanoTime() - lastHeardNanos > EXPIRY_NANOS;
+        return context.loop().getNanoTime() - lastReceivedNanos > EXPIRY_NANOS;
     }
 
     void sendBatch(Batch batch) {
@@ -146,7 +151,7 @@ final class FrameSender {
         if (credit.nextFrameNumber() > frameCount) {
             return false;
         }
-        lastHeardNanos = context.loop().getNanoTime();
+        lastReceivedNanos = context.loop().getNanoTime();
         creditBytes = Math.max(creditBytes, credit.creditBytes());
         receivedBytes = Math.max(receivedBytes, credit.receivedBytes());
 
@@ -163,11 +168,11 @@ final class FrameSender {
                     return received;
                 });
         // A subscription that a restarted source has accepted again can echo the clock of the previous process.
-        if (credit.echoNanos() - newestEchoNanos > 0 && credit.echoNanos() - lastHeardNanos <= 0) {
+        if (credit.echoNanos() - newestEchoNanos > 0 && credit.echoNanos() - lastReceivedNanos <= 0) {
             newestEchoNanos = credit.echoNanos();
-            minRoundTripNanos = Math.min(minRoundTripNanos, lastHeardNanos - newestEchoNanos);
+            minRoundTripNanos = Math.min(minRoundTripNanos, lastReceivedNanos - newestEchoNanos);
             if (pacer != null) {
-                pacer.recordRoundTrip(newestEchoNanos, receivedBytes, lastHeardNanos);
+                pacer.recordRoundTrip(newestEchoNanos, receivedBytes, lastReceivedNanos);
             }
             retransmitLostFrames();
         }
@@ -177,7 +182,7 @@ final class FrameSender {
     /** A frame that is acknowledged within half a round trip of its retransmission was late, not lost. */
     private void adjustReorderWindow(Frame acknowledged) {
         boolean spurious = minRoundTripNanos != Long.MAX_VALUE
-                && lastHeardNanos - acknowledged.sentNanos() < minRoundTripNanos / 2;
+                && lastReceivedNanos - acknowledged.sentNanos() < minRoundTripNanos / 2;
         reorderNanos = Math.clamp(
                 spurious ? reorderNanos + reorderNanos / 4 : reorderNanos - reorderNanos / 512,
                 minReorderNanos,
@@ -189,7 +194,7 @@ final class FrameSender {
                 .filter(frame -> newestEchoNanos - frame.sentNanos() > reorderNanos)
                 .toList();
         for (Frame frame : overtaken) {
-            if (!tryAdmit(0)) {
+            if (pacer != null && !pacer.refillBudget(lastReceivedNanos)) {
                 return;
             }
             if (retransmitBudgetBytes > 0) {

@@ -47,7 +47,7 @@ public final class InboundStream {
     private long acknowledgedBytes;
     private long echoNanos;
     private long lastCreditNanos;
-    private long lastHeardNanos;
+    private long lastReceivedNanos;
     private boolean established;
     private boolean closed;
 
@@ -58,8 +58,8 @@ public final class InboundStream {
         this.sink = sink;
         this.history = request.history();
         this.deliveredSeqNo = request.afterSeqNo();
-        this.lastHeardNanos = context.loop().getNanoTime();
-        this.lastCreditNanos = lastHeardNanos;
+        this.lastReceivedNanos = context.loop().getNanoTime();
+        this.lastCreditNanos = lastReceivedNanos;
     }
 
     public Address getSource() {
@@ -89,7 +89,7 @@ public final class InboundStream {
 
     /** Repeats the request until it is answered, and ends a silent stream. */
     void checkProgress() {
-        if (context.loop().getNanoTime() - lastHeardNanos > TIMEOUT_NANOS) {
+        if (context.loop().getNanoTime() - lastReceivedNanos > TIMEOUT_NANOS) {
             endStream(EndReason.TIMEOUT);
         } else if (!established && !closed) {
             context.endpoint().send(source, Lane.CONTROL, request);
@@ -112,7 +112,7 @@ public final class InboundStream {
         }
         long intervalNanos =
                 wasIncomplete || !reorderBuffer.isEmpty() ? LOSS_CREDIT_INTERVAL_NANOS : CREDIT_INTERVAL_NANOS;
-        if (lastHeardNanos - lastCreditNanos >= intervalNanos
+        if (lastReceivedNanos - lastCreditNanos >= intervalNanos
                 || receivedBytes - acknowledgedBytes >= CREDIT_INTERVAL_BYTES) {
             sendCredit();
         }
@@ -142,7 +142,7 @@ public final class InboundStream {
             echoNanos = sentNanos;
         }
         established = true;
-        lastHeardNanos = context.loop().getNanoTime();
+        lastReceivedNanos = context.loop().getNanoTime();
         sink.onArrival(this, sentNanos, payloadBytes);
     }
 
@@ -150,7 +150,7 @@ public final class InboundStream {
         if (closed) {
             return;
         }
-        lastCreditNanos = lastHeardNanos;
+        lastCreditNanos = lastReceivedNanos;
         acknowledgedBytes = receivedBytes;
         Credit credit = new Credit(
                 request.subscriptionId(),

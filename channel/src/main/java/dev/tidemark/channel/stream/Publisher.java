@@ -57,12 +57,11 @@ public final class Publisher implements AutoCloseable {
     private final Supplier<Upstream> upstream;
     private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
     private final DecodedLog decodedLog;
+    private final LogRate logRate = new LogRate();
     private final Counter retransmitCounter;
     private final List<EventLoop.Timer> timers;
     private long lastFlushNanos;
     private long burstBytes;
-    private long bytesThisSecond;
-    private long logBytesPerSecond;
 
     public Publisher(RoleContext context, SegmentLog log, Supplier<Upstream> upstream) {
         this.context = context;
@@ -80,9 +79,7 @@ public final class Publisher implements AutoCloseable {
         timers = List.of(
                 loop.schedulePeriodically(TIMER_INTERVAL, this::serveSubscriptions),
                 loop.schedulePeriodically(Duration.ofSeconds(1), () -> {
-                    // It falls slowly, because writes that flow control has held back return at once.
-                    logBytesPerSecond = Math.max(bytesThisSecond, logBytesPerSecond - logBytesPerSecond / 10);
-                    bytesThisSecond = 0;
+                    logRate.endSecond(log.getHeadSeqNo());
                     decodedLog.releaseIdleBatches();
                 }));
         endpoint.onMessage(Subscribe.class, loop, this::handleSubscribe);
@@ -95,7 +92,7 @@ public final class Publisher implements AutoCloseable {
     /** Appends {@code batch} to the log, and forwards it without waiting for the disk. */
     public void publishBatch(Batch batch) {
         log.append(batch);
-        bytesThisSecond += StreamMessages.getCreditBytes(batch);
+        logRate.addBytes(StreamMessages.getCreditBytes(batch));
         if (batch.tick() != null) {
             lastFlushNanos = context.loop().getNanoTime();
         }
@@ -136,8 +133,7 @@ public final class Publisher implements AutoCloseable {
                     ? new LogCursor.Unfiltered(log, request.afterSeqNo())
                     : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedLog);
 
-            FrameSender sender =
-                    new FrameSender(context, subscriber, request, () -> logBytesPerSecond, retransmitCounter);
+            FrameSender sender = new FrameSender(context, subscriber, request, logRate, retransmitCounter);
             subscription = new Subscription(subscriber, request, sender, cursor);
             subscriptions.put(request.subscriptionId(), subscription);
         }
@@ -163,9 +159,10 @@ public final class Publisher implements AutoCloseable {
         // A relay of another region subscribes to this log node as soon as its parent or its peer fails.
         if (context.endpoint().getAddress().role() == Role.LOG
                 && !context.isInRegion(sender.node())
+                && logRate.isRecent(query.headSeqNo())
                 && subscriptions.values().stream()
                         .noneMatch(open -> open.subscriber().equals(sender))) {
-            context.endpoint().primeLiveLane(sender.node(), logBytesPerSecond);
+            context.endpoint().primeLiveLane(sender.node(), logRate.getPeakBytesPerSecond());
         }
     }
 

@@ -1,22 +1,25 @@
 package dev.tidemark.channel.stream;
 
 import java.time.Duration;
-import java.util.function.LongSupplier;
 
 /**
  * Paces one subscription across a WAN link. A link's queue may hold only tens of milliseconds, and TCP forwards a
- * burst as it is written, so an unpaced replay loses packets, and with them the heartbeats. The rate changes only in a
- * round trip in which it was the limit, and always exceeds the log's own rate, so a queue that other traffic causes
- * cannot starve the stream. Not thread-safe.
+ * burst as it is written, so sending more than the link delivers loses packets, and with them the heartbeats. The rate
+ * therefore follows what the link delivers, never what the log demands. See journal/bulk-pacing.md. Not thread-safe.
  */
 final class SendPacer {
     private static final long TARGET_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+
+    /** The time beyond a round trip in which TCP repairs a loss. Sending stops while the link is silent for longer. */
+    private static final long MAX_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
     private static final long SAMPLE_START_NANOS = Duration.ofMillis(40).toNanos();
     private static final long SAMPLE_END_NANOS = Duration.ofMillis(120).toNanos();
-    private static final double INITIAL_BYTES_PER_SECOND = 16e6;
-    private static final double MIN_BYTES_PER_SECOND = 256 << 10;
-    private static final double MIN_RATE_FACTOR = 1.3;
+    private static final double MIN_BYTES_PER_SECOND = 32 << 10;
     private static final double BURST_SECONDS = 0.015;
+    private static final int PROBE_BYTES = 64 << 10;
+
+    private static final double INITIAL_BYTES_PER_SECOND = 16e6;
 
     // A brief backlog is a burst of writes. Waiting here costs it milliseconds, and a loss would cost a round trip.
     private static final long SMOOTHING_NANOS = Duration.ofMillis(120).toNanos();
@@ -24,51 +27,69 @@ final class SendPacer {
     private static final double MIN_SMOOTHING_BYTES_PER_SECOND = 4e6;
 
     private static final double MIN_DECREASE_FACTOR = 0.85;
-    private static final double DRAIN_NANOS = 1e9;
     private static final double GROWTH_STEP = 0.01;
     private static final double MAX_GROWTH = 0.08;
 
-    /** The bytes in flight cover this much more than a round trip: the time that TCP takes to repair a loss. */
-    private static final double WINDOW_MARGIN_SECONDS = 0.5;
+    /** A rate below the initial one grows faster, so that it soon finds a link that has been repaired. */
+    private static final double MAX_RECOVERY_GROWTH = 0.5;
 
     private static final double NANOS_PER_SECOND = 1e9;
 
-    private final LongSupplier logBytesPerSecond;
+    private final LogRate logRate;
     private final RunningMinimum baseRoundTrip = new RunningMinimum();
     private long baseNanos;
-    private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+    private double bytesPerSecond;
     private double growth = MAX_GROWTH;
-    private double budgetBytes = INITIAL_BYTES_PER_SECOND * BURST_SECONDS;
+
+    /** Follows what the link delivers without a backlog, so that a queue of other traffic cannot starve the stream. */
+    private double floorBytesPerSecond;
+
+    private double budgetBytes;
     private double previousDeliveredBytesPerSecond;
     private long refillNanos;
     private long roundStartNanos;
     private long roundStartReceivedBytes;
     private long roundMinimumNanos = Long.MAX_VALUE;
     private boolean limited;
+    private boolean blocked;
+    private boolean previouslyBlocked;
+    private boolean probing;
     private boolean waiting;
     private long waitStartNanos;
 
-    SendPacer(LongSupplier logBytesPerSecond, long nowNanos) {
-        this.logBytesPerSecond = logBytesPerSecond;
+    /** A subscriber whose {@code afterSeqNo} is not recent may have a slow link, which a probe measures first. */
+    SendPacer(LogRate logRate, long afterSeqNo, long nowNanos) {
+        this.logRate = logRate;
+        probing = !logRate.isRecent(afterSeqNo);
+        bytesPerSecond = Math.max(
+                INITIAL_BYTES_PER_SECOND, probing ? 0 : SMOOTHING_RATE_FACTOR * logRate.getSustainedBytesPerSecond());
+        budgetBytes = bytesPerSecond * BURST_SECONDS;
         refillNanos = nowNanos;
         roundStartNanos = nowNanos;
     }
 
-    /** Returns whether a frame may be sent now. A retransmission adds nothing in flight, and passes 0. */
-    boolean tryAdmit(long inFlightBytes, long nowNanos) {
-        double rate = getBytesPerSecond();
-        double smoothRate = Math.min(
-                rate, Math.max(MIN_SMOOTHING_BYTES_PER_SECOND, SMOOTHING_RATE_FACTOR * logBytesPerSecond.getAsLong()));
-        boolean backlogged = waiting && nowNanos - waitStartNanos > SMOOTHING_NANOS;
-        double refillRate = backlogged ? rate : smoothRate;
+    /** Returns whether a new frame may follow {@code sentBytes}. The oldest in flight was sent {@code inFlightNanos} ago. */
+    boolean tryAdmit(long sentBytes, long inFlightNanos, long nowNanos) {
+        // The probe starts with its first frame, which may wait for the disk.
+        roundStartNanos = probing && sentBytes == 0 ? nowNanos : roundStartNanos;
+        boolean overdue = inFlightNanos > baseNanos + MAX_DELAY_NANOS;
+        blocked |= overdue;
+        return refillBudget(nowNanos) && !overdue && !(probing && sentBytes >= PROBE_BYTES);
+    }
 
+    /** Returns whether the rate permits a frame now, which is all that a retransmission needs. */
+    boolean refillBudget(long nowNanos) {
+        boolean backlogged = waiting && nowNanos - waitStartNanos > SMOOTHING_NANOS;
+        double smoothRate =
+                Math.max(MIN_SMOOTHING_BYTES_PER_SECOND, SMOOTHING_RATE_FACTOR * logRate.getPeakBytesPerSecond());
+        double refillRate = backlogged ? bytesPerSecond : Math.min(bytesPerSecond, smoothRate);
         budgetBytes = Math.min(
                 refillRate * BURST_SECONDS, budgetBytes + refillRate * (nowNanos - refillNanos) / NANOS_PER_SECOND);
         refillNanos = nowNanos;
         limited |= backlogged && budgetBytes <= 0;
         waitStartNanos = waiting ? waitStartNanos : nowNanos;
         waiting |= budgetBytes <= 0;
-        return budgetBytes > 0 && inFlightBytes < rate * (baseNanos / NANOS_PER_SECOND + WINDOW_MARGIN_SECONDS);
+        return budgetBytes > 0;
     }
 
     /** Records that everything in the log has been sent. */
@@ -83,43 +104,71 @@ final class SendPacer {
     /** Records the acknowledgement of a message, at which the subscriber had {@code receivedBytes} in total. */
     void recordRoundTrip(long sentNanos, long receivedBytes, long nowNanos) {
         baseNanos = baseRoundTrip.addSample(nowNanos - sentNanos, nowNanos);
+        if (probing) {
+            if (receivedBytes >= PROBE_BYTES) {
+                long transferNanos = nowNanos - roundStartNanos - baseNanos - SAMPLE_START_NANOS;
+                bytesPerSecond = Math.clamp(
+                        receivedBytes * NANOS_PER_SECOND / Math.max(1, transferNanos),
+                        MIN_BYTES_PER_SECOND,
+                        bytesPerSecond);
+                probing = false;
+                startRound(receivedBytes, nowNanos);
+            }
+            return;
+        }
         // Only a message that was sent some time after the last change shows its effect.
         if (sentNanos - roundStartNanos < SAMPLE_START_NANOS) {
             return;
         }
         roundMinimumNanos = Math.min(roundMinimumNanos, nowNanos - sentNanos);
-        if (sentNanos - roundStartNanos < SAMPLE_END_NANOS) {
+        // At a low rate, one round trip contains too few frames to measure.
+        if (sentNanos - roundStartNanos < SAMPLE_END_NANOS
+                || (limited && receivedBytes - roundStartReceivedBytes < PROBE_BYTES)) {
             return;
         }
-        if (limited) {
-            updateRate((receivedBytes - roundStartReceivedBytes) * NANOS_PER_SECOND / (nowNanos - roundStartNanos));
-        }
+        double deliveredBytesPerSecond =
+                (receivedBytes - roundStartReceivedBytes) * NANOS_PER_SECOND / (nowNanos - roundStartNanos);
+        bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, computeNextRate(deliveredBytesPerSecond));
+        previousDeliveredBytesPerSecond = deliveredBytesPerSecond;
+        startRound(receivedBytes, nowNanos);
+    }
+
+    private void startRound(long receivedBytes, long nowNanos) {
         roundStartNanos = nowNanos;
         roundStartReceivedBytes = receivedBytes;
         roundMinimumNanos = Long.MAX_VALUE;
         limited = false;
+        previouslyBlocked = blocked;
+        blocked = false;
     }
 
-    private void updateRate(double deliveredBytesPerSecond) {
-
-        double rate = getBytesPerSecond();
-        long queueNanos = roundMinimumNanos - baseNanos;
-        // A loss holds deliveries back in one round, and releases them in the next.
-        double capacity = Math.max(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
-        previousDeliveredBytesPerSecond = deliveredBytesPerSecond;
-        if (queueNanos > TARGET_DELAY_NANOS) {
-            bytesPerSecond =
-                    Math.max(MIN_DECREASE_FACTOR, 1 - queueNanos / DRAIN_NANOS) * Math.clamp(capacity, rate / 4, rate);
-            growth = 0;
-        } else {
-            growth = Math.min(MAX_GROWTH, growth + GROWTH_STEP);
-            // A rate that is mostly unused has not been tested against the link.
-            bytesPerSecond = rate < 3 * deliveredBytesPerSecond ? rate * (1 + growth) : rate;
+    private double computeNextRate(double deliveredBytesPerSecond) {
+        // One blocked round may be a pause of the subscriber, after which the link is as fast as before.
+        if (!limited && !(blocked && previouslyBlocked)) {
+            floorBytesPerSecond =
+                    SMOOTHING_RATE_FACTOR * Math.min(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
+            return Math.max(bytesPerSecond, floorBytesPerSecond);
         }
-    }
-
-    private double getBytesPerSecond() {
-        return Math.max(
-                bytesPerSecond, Math.max(MIN_BYTES_PER_SECOND, MIN_RATE_FACTOR * logBytesPerSecond.getAsLong()));
+        long queueNanos = roundMinimumNanos - baseNanos;
+        // On a slow link, a single frame delays the next message.
+        double targetNanos = TARGET_DELAY_NANOS
+                + Math.min((double) SAMPLE_END_NANOS, PROBE_BYTES * NANOS_PER_SECOND / bytesPerSecond);
+        if (queueNanos > targetNanos) {
+            // A loss holds deliveries back in one round, and releases them in the next.
+            double capacity = Math.max(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
+            double drainingRate = Math.max(MIN_DECREASE_FACTOR, 1 - queueNanos / NANOS_PER_SECOND) * capacity;
+            floorBytesPerSecond = blocked ? 0 : floorBytesPerSecond;
+            growth = 0;
+            return Math.min(bytesPerSecond, Math.max(floorBytesPerSecond, drainingRate));
+        }
+        growth = bytesPerSecond < INITIAL_BYTES_PER_SECOND
+                ? Math.min(MAX_RECOVERY_GROWTH, growth * (1 + MAX_RECOVERY_GROWTH) + GROWTH_STEP)
+                : Math.min(MAX_GROWTH, growth + GROWTH_STEP);
+        // A rate that is mostly unused has not been tested against the link.
+        if (bytesPerSecond >= SMOOTHING_RATE_FACTOR * (1 + growth) * deliveredBytesPerSecond) {
+            return bytesPerSecond;
+        }
+        // The sample is taken early in the round, so half of the target delay already shows a full link.
+        return bytesPerSecond * (1 + growth * Math.max(0, 1 - 2.0 * queueNanos / targetNanos));
     }
 }

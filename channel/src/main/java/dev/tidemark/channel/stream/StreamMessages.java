@@ -77,8 +77,8 @@ public final class StreamMessages {
         TIMEOUT
     }
 
-    /** Asks for a {@link SourceStatus}, which echoes {@code sentNanos}, a time on the sender's clock. */
-    public record SourceQuery(long sentNanos) implements ChannelMessage {}
+    /** Asks for a {@link SourceStatus}, which echoes {@code sentNanos}, a time on the sender's clock. {@code headSeqNo} is the sender's position, or 0. */
+    public record SourceQuery(long sentNanos, long headSeqNo) implements ChannelMessage {}
 
     /** What a log node or relay can serve. {@code ranges} is as {@link SegmentLog#listRanges} returns it. */
     public record SourceStatus(

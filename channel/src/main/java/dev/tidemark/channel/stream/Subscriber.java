@@ -36,6 +36,9 @@ public final class Subscriber implements AutoCloseable {
     /** A lost packet blocks the one connection that carries the statuses for a round trip or two. */
     private static final long STREAMING_SILENCE_NANOS = Duration.ofMillis(1200).toNanos();
 
+    /** A poll interval, and the longest queueing delay at which a link can take another subscription. */
+    private static final long MAX_STATUS_DELAY_NANOS = Duration.ofMillis(350).toNanos();
+
     private static final long STREAM_GAP_NANOS = Duration.ofMillis(150).toNanos();
 
     /**
@@ -63,6 +66,7 @@ public final class Subscriber implements AutoCloseable {
     private final RoleContext context;
     private final Map<Long, InboundStream> streams = new LinkedHashMap<>();
     private final Map<Address, Source> sources = new HashMap<>();
+    private final Map<Address, RunningMinimum> roundTrips = new HashMap<>();
     private final EventLoop.Timer timer;
     private final long startNanos;
 
@@ -116,8 +120,8 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /** Asks each node for its status. Call it about every 100 ms to keep the nodes in {@link #listLiveSources}. */
-    public void pollSources(List<String> nodes, Role role) {
-        SourceQuery query = new SourceQuery(context.loop().getNanoTime());
+    public void pollSources(List<String> nodes, Role role, long headSeqNo) {
+        SourceQuery query = new SourceQuery(context.loop().getNanoTime(), headSeqNo);
         nodes.forEach(node -> context.endpoint().send(new Address(node, role), Lane.CONTROL, query));
     }
 
@@ -137,6 +141,26 @@ public final class Subscriber implements AutoCloseable {
             }
         }
         return live;
+    }
+
+    /**
+     * Returns whether the WAN link from {@code address} has a long queue. Its present stream then seems to have failed,
+     * and another one would send the same records into that queue.
+     */
+    public boolean isLinkCongested(Address address) {
+        Source source = sources.get(address);
+        if (source == null || context.isInRegion(address.node())) {
+            return false;
+        }
+        long ageNanos = context.loop().getNanoTime() - source.status().echoNanos();
+        return ageNanos - updateMinimumRoundTrip(address, ageNanos)
+                > context.loop().scaleTimeout(MAX_STATUS_DELAY_NANOS);
+    }
+
+    private long updateMinimumRoundTrip(Address address, long roundTripNanos) {
+        return roundTrips
+                .computeIfAbsent(address, _ -> new RunningMinimum())
+                .addSample(roundTripNanos, context.loop().getNanoTime());
     }
 
     /** Returns the time since the node's last status, or since this role started. */
@@ -182,6 +206,7 @@ public final class Subscriber implements AutoCloseable {
         // future.
         if (status.echoNanos() - (known == null ? startNanos : known.status().echoNanos()) > 0
                 && nowNanos - status.echoNanos() >= 0) {
+            updateMinimumRoundTrip(sender, nowNanos - status.echoNanos());
             sources.put(sender, new Source(sender, status, nowNanos, 0, nowNanos));
         }
     }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param gapCount how often this relay's log has restarted past a gap
  * @param historyMismatch whether the parent's history conflicts with this relay's
  * @param reseeding whether a re-seed that the read point has yet to pass resolves that mismatch
+ * @param syncedSeqNo the end of the received prefix that is durable, which the read point waits for
  */
 public record LinkStatus(
         @Nullable String parentNode,
@@ -25,7 +26,8 @@ public record LinkStatus(
         long bulkWanBytes,
         long gapCount,
         boolean historyMismatch,
-        boolean reseeding) {
+        boolean reseeding,
+        long syncedSeqNo) {
     public LinkStatus(
             @Nullable String parentNode,
             @Nullable String parentRegion,
@@ -44,7 +46,8 @@ public record LinkStatus(
                 bulkWanBytes,
                 gapCount,
                 historyMismatch,
-                false);
+                false,
+                receivedSeqNo);
     }
 
     /** Returns whether the relay has another history than home, and no re-seed is replacing it. */
@@ -62,6 +65,7 @@ public record LinkStatus(
                 bulkWanBytes,
                 gapCount,
                 conflicting || superseded,
-                superseded && !conflicting);
+                superseded && !conflicting,
+                syncedSeqNo);
     }
 }

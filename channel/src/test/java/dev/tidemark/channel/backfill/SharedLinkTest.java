@@ -2,8 +2,6 @@ package dev.tidemark.channel.backfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.channel.ShapedLink;
-import dev.tidemark.channel.ShapedLink.Queueing;
 import dev.tidemark.channel.SimulatedChannel;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -11,6 +9,8 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.ShapedLink;
+import dev.tidemark.transport.simulation.ShapedLink.Queueing;
 import dev.tidemark.transport.simulation.SimulatedNetwork.MessageFaults;
 import java.time.Duration;
 import java.util.ArrayDeque;

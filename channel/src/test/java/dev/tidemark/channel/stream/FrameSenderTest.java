@@ -32,7 +32,7 @@ class FrameSenderTest {
                 context,
                 new Address("relay", Role.RELAY),
                 new Subscribe(1, 0, History.EMPTY, null, 1_000),
-                () -> 0,
+                new LogRate(),
                 context.metrics().counter("retransmissions"));
         long futureNanos = context.loop().getNanoTime() + Duration.ofHours(1).toNanos();
         sender.handleCredit(new Credit(1, 0, new byte[0], 0, 1_000, futureNanos));

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.DoubleAdder;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.index.IndexableField;
@@ -24,6 +25,10 @@ import tools.jackson.databind.node.ObjectNode;
 /** A compiled {@link Layout}. Immutable and thread-safe. Invalid input causes an {@link ApiException} of status 400. */
 public final class Schema {
     private static final int MAX_CACHED_COUNT = 1024;
+
+    /** Flow control absorbs an error of this factor in the cost, so that parsing a source again is not worthwhile. */
+    private static final double MAX_IGNORED_WEIGHT = 2;
+
     private static final LoadingCache<Layout, Schema> CACHE = Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_COUNT)
             .executor(Runnable::run)
@@ -35,6 +40,7 @@ public final class Schema {
     private final List<FieldMapping> fields = new ArrayList<>();
     private final List<SortKey> sortKeys;
     private final double maxTokensPerByte;
+    private final double maxIndexingWeight;
     private final Analyzer analyzer = new FieldAnalyzer();
 
     private Schema(Layout layout) {
@@ -61,6 +67,12 @@ public final class Schema {
                                 .mapToDouble(FieldMapping::getMaxTokensPerByte)
                                 .sum())
                 .reduce(0, Math::max);
+        maxIndexingWeight = fields.stream()
+                .mapToDouble(field -> getIndexingWeight(field)
+                        + field.copyTargets.stream()
+                                .mapToDouble(Schema::getIndexingWeight)
+                                .sum())
+                .reduce(0, Math::max);
         sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
     }
 
@@ -80,6 +92,24 @@ public final class Schema {
         if (source.length * maxTokensPerByte > TokenCounter.MAX_TOKEN_COUNT) {
             SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, new TokenCounter(id, analyzer)::addField);
         }
+    }
+
+    /** Returns about how many bytes of plain text are as much work to index as {@code source}, which is valid. */
+    public int computeWeightedBytes(String id, byte[] source) {
+        if (maxIndexingWeight <= MAX_IGNORED_WEIGHT) {
+            return source.length;
+        }
+        DoubleAdder textBytes = new DoubleAdder();
+        SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, field -> {
+            if (mappingsByPath.get(field.name()) instanceof TextMapping text) {
+                textBytes.add(text.getIndexingWeight() * field.stringValue().length());
+            }
+        });
+        return Math.max(source.length, textBytes.intValue());
+    }
+
+    private static double getIndexingWeight(FieldMapping field) {
+        return field instanceof TextMapping text ? text.getIndexingWeight() : 0;
     }
 
     /** Returns the Lucene document of {@code put}, whose source has passed validation under some schema. */

@@ -25,6 +25,9 @@ public final class TextMapping extends FieldMapping {
     /** Keeps the positions of a document's longest possible array within an int. */
     private static final int MAX_POSITION_GAP = 1000;
 
+    /** An {@code edge_ngram} filter emits at most one token for each character of a word. */
+    private static final int TYPICAL_WORD_LENGTH = 6;
+
     private final FieldType fieldType = new FieldType();
     private final Analyzer indexAnalyzer;
     private final Analyzer searchAnalyzer;
@@ -79,6 +82,11 @@ public final class TextMapping extends FieldMapping {
     /** Returns the length up to which every value is valid, because none of its terms can be too long. */
     int getUncheckedLength() {
         return uncheckedLength;
+    }
+
+    /** Returns the work of indexing a typical value, relative to the standard analyzer. */
+    double getIndexingWeight() {
+        return Math.min(getMaxTokensPerByte(), TYPICAL_WORD_LENGTH);
     }
 
     @Override

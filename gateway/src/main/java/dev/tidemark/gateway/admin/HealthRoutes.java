@@ -4,6 +4,7 @@ import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.gateway.http.Access;
@@ -104,6 +105,13 @@ public final class HealthRoutes {
         }
         if (shards.currentCount() < shards.getReplicaCount()) {
             problems.add((shards.getReplicaCount() - shards.currentCount()) + " replicas are not current");
+        }
+        long maxLagTicks =
+                Duration.ofMillis(MAX_GREEN_LAG_MS).dividedBy(context.settings().get(CoreSettings.TICK_INTERVAL));
+        int unprotectedCount = ShardHealth.countShardsWithoutStandby(indexes, status, maxLagTicks);
+        if (unprotectedCount > 0) {
+            problems.add(unprotectedCount + " shards have no second copy that could take over within "
+                    + MAX_GREEN_LAG_MS + "ms");
         }
         if (!status.unavailableNodes().isEmpty()) {
             problems.add("nodes " + status.unavailableNodes() + " are down or recovering");

@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Counts the replicas of the generations that serve in a region.
@@ -30,20 +31,19 @@ public record ShardHealth(
             Generation generation = index.getActiveGeneration(status.region());
             for (ShardId shard : index.listShards(generation)) {
                 List<String> nodes = generation.listReplicaNodes(status.region(), shard.shardNumber());
-                List<ReplicaStatus> reported = nodes.stream()
-                        .flatMap(node -> status.replicas().getOrDefault(node, List.of()).stream())
-                        .filter(replica -> replica.shard().equals(shard))
-                        .toList();
+                List<ReplicaStatus> reported =
+                        streamReplicas(shard, nodes, status).toList();
                 List<ReplicaStatus> serving = reported.stream()
                         .filter(replica -> replica.state() != ReplicaStatus.State.FAILED
                                 && replica.getNewestHeldSeqNo()
                                         >= status.point().seqNo())
                         .toList();
                 shardCount++;
-                availableShardCount +=
-                        !serving.isEmpty() || reported.stream().anyMatch(replica -> isNearPoint(replica, status))
-                                ? 1
-                                : 0;
+                availableShardCount += !serving.isEmpty()
+                                || reported.stream()
+                                        .anyMatch(replica -> isNearPoint(replica, status, MAX_REPORT_DELAY_TICKS))
+                        ? 1
+                        : 0;
                 currentCount += (int) serving.stream()
                         .filter(replica -> replica.state() == ReplicaStatus.State.FOLLOWING)
                         .count();
@@ -59,10 +59,32 @@ public record ShardHealth(
                 placedCount - reportedCount);
     }
 
-    private static boolean isNearPoint(ReplicaStatus replica, RegionStatus status) {
+    /** Counts the shards with several copies, of which only one is within {@code maxLagTicks} of the read point. */
+    public static int countShardsWithoutStandby(List<IndexMetadata> indexes, RegionStatus status, long maxLagTicks) {
+        int shardCount = 0;
+        for (IndexMetadata index : indexes) {
+            Generation generation = index.getActiveGeneration(status.region());
+            for (ShardId shard : index.listShards(generation)) {
+                List<String> nodes = generation.listReplicaNodes(status.region(), shard.shardNumber());
+                long nearCount = streamReplicas(shard, nodes, status)
+                        .filter(replica -> isNearPoint(replica, status, maxLagTicks))
+                        .count();
+                shardCount += nodes.size() > 1 && nearCount == 1 ? 1 : 0;
+            }
+        }
+        return shardCount;
+    }
+
+    private static Stream<ReplicaStatus> streamReplicas(ShardId shard, List<String> nodes, RegionStatus status) {
+        return nodes.stream()
+                .flatMap(node -> status.replicas().getOrDefault(node, List.of()).stream())
+                .filter(replica -> replica.shard().equals(shard));
+    }
+
+    private static boolean isNearPoint(ReplicaStatus replica, RegionStatus status, long maxLagTicks) {
         return replica.state() == ReplicaStatus.State.FOLLOWING
                 && !replica.heldTicks().isEmpty()
-                && replica.heldTicks().getLast().number() >= status.point().number() - MAX_REPORT_DELAY_TICKS;
+                && replica.heldTicks().getLast().number() >= status.point().number() - maxLagTicks;
     }
 
     public boolean isAvailable() {

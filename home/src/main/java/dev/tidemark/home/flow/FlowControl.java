@@ -7,18 +7,20 @@ import dev.tidemark.home.HomeSettings;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Admits records at the lowest rate that any reporting region can take, but at least at {@code write.min_rate}. A
- * record costs one write per KiB, and at least one. Confined to the sequencer's event loop.
+ * record costs one write per KiB, weighted by its analysis, and at least one. Confined to the sequencer's event loop.
  */
 public final class FlowControl {
+    private static final Logger LOG = LoggerFactory.getLogger(FlowControl.class);
     private static final double NANOS_PER_SECOND = 1e9;
     private static final int BYTES_PER_WRITE = 1024;
     private static final double BURST_SECONDS = 0.1;
     private static final double AVERAGING_SECONDS = 2;
 
-    private static final Duration INITIAL_RATE_WINDOW = Duration.ofSeconds(5);
     private static final Duration MIN_ADMISSION_DELAY = Duration.ofMillis(1);
     private static final Duration MAX_ADMISSION_DELAY = Duration.ofMillis(20);
 
@@ -26,7 +28,7 @@ public final class FlowControl {
     private final CommitTimeline timeline;
     private final double minimumRate;
     private final double tickInterval;
-    private final double silenceTimeout;
+    private final double reportTimeout;
     private final double initialRate;
     private final long startNanos;
     private final Map<String, RegionRateLimit> regionLimits = new LinkedHashMap<>();
@@ -36,35 +38,38 @@ public final class FlowControl {
     private double averageRateLimit = Double.POSITIVE_INFINITY;
     private volatile double rateLimit = Double.POSITIVE_INFINITY;
 
-    public FlowControl(EventLoop loop, CommitTimeline timeline, Settings settings, Duration silenceTimeout) {
-        this.silenceTimeout = silenceTimeout.toNanos() / NANOS_PER_SECOND;
+    public FlowControl(EventLoop loop, CommitTimeline timeline, Settings settings, Duration reportTimeout) {
+        this.reportTimeout = reportTimeout.toNanos() / NANOS_PER_SECOND;
         this.loop = loop;
         this.timeline = timeline;
         minimumRate = settings.get(HomeSettings.MIN_WRITE_RATE);
         tickInterval = settings.get(CoreSettings.TICK_INTERVAL).toNanos() / NANOS_PER_SECOND;
         startNanos = loop.getNanoTime();
-        initialRate = (double) timeline.getCostSince(startNanos - INITIAL_RATE_WINDOW.toNanos())
-                / INITIAL_RATE_WINDOW.toSeconds();
+        initialRate = measureWriteRate(startNanos);
     }
 
-    /** Returns the cost, in writes, of a record with {@code recordBytes} bytes. */
-    public static double computeCost(int recordBytes) {
-        return Math.max(1, (double) recordBytes / BYTES_PER_WRITE);
+    /** Returns the cost, in writes, of a record that is as much work to index as {@code weightedBytes} of plain text. */
+    public static double computeCost(int weightedBytes) {
+        return Math.max(1, (double) weightedBytes / BYTES_PER_WRITE);
     }
 
     /**
      * Takes a region's report.
      *
-     * @param receivedSeqNo the position that its link has delivered
+     * @param syncedSeqNo the position that its link has delivered and a relay has synced
      * @param appliedSeqNo the position that every one of its live shards has applied
-     * @param secondCopySeqNo the position that two live copies of each of those shards have applied
      */
-    public void updateRegion(String region, long receivedSeqNo, long appliedSeqNo, long secondCopySeqNo) {
-        regionLimits
-                .computeIfAbsent(
-                        region, _ -> new RegionRateLimit(tickInterval, silenceTimeout, minimumRate, initialRate))
-                .updateProgress(
-                        measureProgress(receivedSeqNo, appliedSeqNo), measureProgress(receivedSeqNo, secondCopySeqNo));
+    public void updateRegion(String region, long syncedSeqNo, long appliedSeqNo) {
+        RegionRateLimit limit = regionLimits.computeIfAbsent(
+                region, _ -> new RegionRateLimit(tickInterval, reportTimeout, minimumRate, initialRate));
+        RegionRateLimit.State previous = limit.getState(getTime());
+        limit.updateProgress(
+                measureProgress(Math.min(syncedSeqNo, appliedSeqNo)), measureWriteRate(loop.getNanoTime()));
+        RegionRateLimit.State state = limit.getState(getTime());
+        if (state != previous
+                && (state == RegionRateLimit.State.IMPAIRED || previous == RegionRateLimit.State.IMPAIRED)) {
+            LOG.info("flow control: region {} changed from {} to {}", region, previous, state);
+        }
         refillBudget();
     }
 
@@ -95,16 +100,23 @@ public final class FlowControl {
         availableCost -= cost;
     }
 
-    private RegionRateLimit.Progress measureProgress(long receivedSeqNo, long appliedSeqNo) {
+    private RegionRateLimit.Progress measureProgress(long drainedSeqNo) {
         long nanoTime = loop.getNanoTime();
-        long drainedSeqNo = Math.min(receivedSeqNo, appliedSeqNo);
+        long ageNanos = timeline.getBacklogAgeNanos(drainedSeqNo, nanoTime);
         double drainedCost = timeline.getTotalCost(drainedSeqNo);
         return new RegionRateLimit.Progress(
                 getTime(),
                 drainedCost,
                 timeline.getTotalCost(Long.MAX_VALUE) - drainedCost,
-                timeline.getBacklogAgeNanos(drainedSeqNo, nanoTime) / NANOS_PER_SECOND,
-                timeline.getBacklogAgeNanos(receivedSeqNo - 1, nanoTime) / NANOS_PER_SECOND);
+                ageNanos / NANOS_PER_SECOND,
+                measureWriteRate(nanoTime - ageNanos));
+    }
+
+    /** Returns the cost per second that was committed in the trend window before {@code endNanos}. */
+    private double measureWriteRate(long endNanos) {
+        long windowNanos = (long) (RegionRateLimit.TREND_WINDOW_SECONDS * NANOS_PER_SECOND);
+        return (timeline.getCostSince(endNanos - windowNanos) - timeline.getCostSince(endNanos))
+                / RegionRateLimit.TREND_WINDOW_SECONDS;
     }
 
     private void refillBudget() {

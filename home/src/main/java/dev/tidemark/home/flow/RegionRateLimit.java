@@ -1,173 +1,196 @@
 package dev.tidemark.home.flow;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 /**
- * Derives the write rate that one region can take from its backlog. Rates are in write cost per second, and times in
- * seconds. Not thread-safe.
- *
- * <p>A live region has a window: its measured capacity times the sum of its link's delay and a target queueing delay.
- * The limit exceeds the capacity in proportion to the unused part of the window. A write rate can therefore only about
- * double before the region has shown that it keeps up, which bounds the backlog at the start of a bulk load too.
- *
- * <p>A region that keeps up and then stops has a fault, which slower writes would not end. Such a stall leaves the
- * capacity as it was, and the previous write rate is admitted throughout.
+ * Derives the write rate that one region permits from its reports. {@link #selectState} has every transition, and
+ * {@link #computeLimit} the limit in each state. Rates are in write cost per second, and times in seconds. See
+ * journal/flow-control.md. Not thread-safe.
  */
 final class RegionRateLimit {
-    private static final double TARGET_QUEUEING_DELAY = 1.2;
-    private static final double SATURATED_QUEUEING_DELAY = 0.8;
-    private static final double CORRECTION_TIME = 0.6;
-    private static final double MAX_LINK_DELAY = 0.6;
-    private static final double LINK_DELAY_DRIFT_PER_SECOND = 0.01;
-    private static final double CAPACITY_DECAY_TIME = 90;
-    private static final double LIVE_SAMPLE_WINDOW = 1.5;
+    /** A backlog that is older than this and a tick interval is a standing queue. The age includes the round trip. */
+    private static final double SATURATED_AGE_SECONDS = 1.1;
 
-    /** A standing queue drains by at most the remainder, so one that drains fast by itself delays no write. */
-    private static final double MIN_DRAIN_RATE_RATIO = 0.7;
+    /** The backlog's age, beyond a tick interval, at which the limit equals the capacity. */
+    private static final double TARGET_AGE_SECONDS = 1.5;
 
-    private static final double MIN_STALL_TIME = 0.6;
-    private static final double STALLED_RATE_RATIO = 1.25;
+    /** The limit would bring the backlog to its target in this time. */
+    private static final double CORRECTION_SECONDS = 0.6;
 
-    /** An overloaded replica advances in large steps, so a gap within this time after a standing queue is no stall. */
-    private static final double MIN_UNSATURATED_TIME = 2;
-
-    /** After this long without progress, a live region counts as recovering. */
-    private static final double MAX_STALL_TIME = 10;
-
+    /** A region's capacity starts at this multiple of the minimum rate, and decays to it while it is unused. */
     private static final double UNMEASURED_CAPACITY_RATIO = 2.5;
 
-    private static final double RECOVERED_BACKLOG_AGE = 1;
-    private static final double MAX_INITIAL_LIVE_BACKLOG_AGE = 3;
+    private static final double CAPACITY_DECAY_SECONDS = 90;
+    private static final double DRAIN_WINDOW_SECONDS = 1.5;
+
+    /** The baseline rate is an average over this time, and a recovering region's speed is compared over two of them. */
+    static final double TREND_WINDOW_SECONDS = 6;
+
+    /** The least ratio of the limit to the drain rate. The remainder reduces the backlog. */
+    private static final double MIN_LIMIT_RATIO = 0.65;
+
+    /** A region that drains less than this part of its baseline rate has a fault. */
+    private static final double IMPAIRED_RATIO = 0.5;
+
+    /** Two rates within this ratio count as equal. */
+    private static final double RATE_TOLERANCE_RATIO = 1.1;
+
+    /** An impaired region's limit gains its baseline rate in this time, and grows quadratically. */
+    private static final double IMPAIRED_GROWTH_SECONDS = 30;
+
+    enum State {
+        /** It sends no reports, and does not limit writes. */
+        UNREACHABLE,
+        /** It has returned with a backlog, and does not limit writes unless it would never catch up. */
+        RECOVERING,
+        /** It keeps up. The rate can rise to about three times the highest that it has recently drained. */
+        CURRENT,
+        /** It has a standing queue. The limit follows its drain rate. */
+        SATURATED,
+        /** It has stalled or become far slower, which slower writes would not repair. Only additional load waits. */
+        IMPAIRED
+    }
 
     /**
-     * A region's progress at {@code time}.
+     * A region's report at {@code time}.
      *
-     * @param drainedCost the total cost through the position that both the link and every shard have reached
+     * @param drainedCost the total cost through the position that both its link and every shard have reached
      * @param backlogCost the committed cost after that position
      * @param backlogAge the age of the oldest record after that position
-     * @param linkDelay the age of the newest record that the link has delivered: at least one round trip
+     * @param drainedWriteRate the rate at which home committed the records of the trend window before that position
      */
-    record Progress(double time, double drainedCost, double backlogCost, double backlogAge, double linkDelay) {}
+    record Progress(double time, double drainedCost, double backlogCost, double backlogAge, double drainedWriteRate) {}
 
-    private final Deque<Progress> samples = new ArrayDeque<>();
     private final double tickInterval;
-    private final double silenceTimeout;
+    private final double reportTimeout;
     private final double minimumRate;
-    private final double minimumCapacity;
-    private double capacity;
-
-    private double lastAdvanceTime;
-    private double lastSaturatedTime = Double.NEGATIVE_INFINITY;
-
-    /** The time of the last advance at which the region was keeping up, and its drain rate then. */
-    private double steadyTime;
-
-    private double steadyRate;
-
-    /** Until this time, the samples contain a stall. */
-    private double stallExpiryTime;
-
-    private double linkDelay = MAX_LINK_DELAY;
-    private CatchUpLimit catchUpLimit;
-    private final CatchUpLimit secondCopyLimit;
-    private boolean recovering;
+    private DrainHistory history = new DrainHistory();
+    private Progress latest = new Progress(Double.NEGATIVE_INFINITY, 0, 0, 0, 0);
+    private State state = State.UNREACHABLE;
+    private double stateStartTime;
     private double limit = Double.POSITIVE_INFINITY;
 
-    /** The capacity estimate starts at {@code initialCapacity}. Home always admits {@code minimumRate}. */
-    RegionRateLimit(double tickInterval, double silenceTimeout, double minimumRate, double initialCapacity) {
+    /** The drain rate that the region is known to reach. */
+    private double capacity;
+
+    /** The write rate at the end of the last trend window throughout which the region was current. */
+    private double baselineRate;
+
+    /** Home always admits {@code minimumRate}, and committed {@code initialRate} before this leader's term. */
+    RegionRateLimit(double tickInterval, double reportTimeout, double minimumRate, double initialRate) {
         this.tickInterval = tickInterval;
-        this.silenceTimeout = silenceTimeout;
+        this.reportTimeout = reportTimeout;
         this.minimumRate = minimumRate;
-        this.minimumCapacity = UNMEASURED_CAPACITY_RATIO * minimumRate;
-        secondCopyLimit = CatchUpLimit.createForSecondCopy(minimumRate);
-        catchUpLimit = CatchUpLimit.createForRegion(minimumRate);
-        this.capacity = Math.max(minimumCapacity, initialCapacity);
+        capacity = Math.max(UNMEASURED_CAPACITY_RATIO * minimumRate, initialRate);
+        setBaselineRate(initialRate);
     }
 
-    /** Returns the limit as of the last report, which may be negative; infinity if the region has become silent. */
+    State getState(double time) {
+        return time - latest.time() > reportTimeout ? State.UNREACHABLE : state;
+    }
+
+    /** Returns the limit as of the last report, which may be infinite or below the minimum rate. */
     double getLimit(double time) {
-        return samples.isEmpty() || time - samples.getLast().time() > silenceTimeout
-                ? Double.POSITIVE_INFINITY
-                : Math.min(limit, secondCopyLimit.getLimit());
+        return getState(time) == State.UNREACHABLE ? Double.POSITIVE_INFINITY : limit;
     }
 
-    /** {@code progress} is that of the most advanced copy of each shard. */
-    void updateProgress(Progress progress, Progress secondCopyProgress) {
-        secondCopyLimit.updateProgress(secondCopyProgress);
-        double elapsed =
-                samples.isEmpty() ? 0 : progress.time() - samples.getLast().time();
-        if (samples.isEmpty()
-                || progress.backlogCost() == 0
-                || progress.drainedCost() > samples.getLast().drainedCost()) {
-            lastAdvanceTime = progress.time();
-        }
-        updateRecovering(progress, elapsed);
-        linkDelay = Math.min(
-                Math.min(linkDelay + elapsed * LINK_DELAY_DRIFT_PER_SECOND, MAX_LINK_DELAY), progress.linkDelay());
-        samples.addLast(progress);
-
-        Progress oldest = samples.removeFirst();
-        while (!samples.isEmpty() && progress.time() - samples.getFirst().time() >= LIVE_SAMPLE_WINDOW) {
-            oldest = samples.removeFirst();
-        }
-        samples.addFirst(oldest);
-        double span = progress.time() - oldest.time();
-        double drainRate = span == 0 ? 0 : (progress.drainedCost() - oldest.drainedCost()) / span;
-        if (!recovering) {
-            updateLiveLimit(progress, span >= LIVE_SAMPLE_WINDOW / 3 ? drainRate : capacity, elapsed);
-        } else {
-            catchUpLimit.updateProgress(progress);
-            limit = catchUpLimit.getLimit();
-        }
-    }
-
-    private void updateRecovering(Progress progress, double elapsed) {
+    /** {@code writeRate} is the rate at which home has committed during the last trend window. */
+    void updateProgress(Progress progress, double writeRate) {
+        double time = progress.time();
+        double elapsed = Math.min(time - latest.time(), reportTimeout);
         // A backlog that ages faster than time passes belongs to a shard that has restarted from an older position.
-        boolean restarted = samples.isEmpty()
-                ? progress.backlogAge() > MAX_INITIAL_LIVE_BACKLOG_AGE
-                : elapsed > silenceTimeout
-                        || progress.backlogAge() - samples.getLast().backlogAge() > elapsed + RECOVERED_BACKLOG_AGE;
-        boolean wasRecovering = recovering;
-        boolean stopped = progress.time() - lastAdvanceTime > MAX_STALL_TIME;
-        recovering = (recovering || restarted || stopped) && progress.backlogAge() >= RECOVERED_BACKLOG_AGE;
-        if (restarted || recovering != wasRecovering) {
-            samples.clear();
-            catchUpLimit = CatchUpLimit.createForRegion(minimumRate);
-            limit = Double.POSITIVE_INFINITY;
+        boolean returned = getState(time) == State.UNREACHABLE
+                || progress.backlogAge() - latest.backlogAge() > elapsed + SATURATED_AGE_SECONDS;
+        if (returned) {
+            history = new DrainHistory();
+            enterState(State.RECOVERING, time);
+        }
+        if (returned || progress.backlogCost() == 0 || progress.drainedCost() > latest.drainedCost()) {
+            history.addAdvance(time, progress.drainedCost());
+            history.discardBefore(time - 2 * TREND_WINDOW_SECONDS);
+        }
+        latest = progress;
+        double drainRate = history.computeRate(time - DRAIN_WINDOW_SECONDS, time);
+        State next = selectState(drainRate, writeRate);
+        if (next != state) {
+            enterState(next, time);
+        }
+        updateEstimates(drainRate, writeRate, elapsed);
+        limit = computeLimit(drainRate);
+    }
+
+    private State selectState(double drainRate, double writeRate) {
+        if (latest.backlogAge() <= SATURATED_AGE_SECONDS + tickInterval) {
+            return State.CURRENT;
+        }
+        double impairedRate = IMPAIRED_RATIO * baselineRate;
+        return switch (state) {
+            case CURRENT, SATURATED -> drainRate < impairedRate ? State.IMPAIRED : State.SATURATED;
+            // The drain rate is too low while its window contains the end of a stall.
+            case IMPAIRED ->
+                Math.min(drainRate, computePreviousRate(DRAIN_WINDOW_SECONDS)) < impairedRate
+                        ? State.IMPAIRED
+                        : State.SATURATED;
+            case UNREACHABLE, RECOVERING -> needsLimitToCatchUp(writeRate) ? State.SATURATED : State.RECOVERING;
+        };
+    }
+
+    /** A restarted process is slow at first, and needs no limit as long as compiling its code makes it faster. */
+    private boolean needsLimitToCatchUp(double writeRate) {
+        double drainRate = history.computeRate(latest.time() - TREND_WINDOW_SECONDS, latest.time());
+        return getStateSeconds() >= 2 * TREND_WINDOW_SECONDS
+                && drainRate <= writeRate
+                && drainRate <= RATE_TOLERANCE_RATIO * computePreviousRate(TREND_WINDOW_SECONDS)
+                && drainRate >= Math.max(minimumRate, IMPAIRED_RATIO * baselineRate);
+    }
+
+    private void updateEstimates(double drainRate, double writeRate, double elapsed) {
+        if (state == State.SATURATED) {
+            // Only a region with a standing queue drains at its capacity; a current one drains at the write rate.
+            capacity += (drainRate - capacity) * Math.min(1, elapsed / DRAIN_WINDOW_SECONDS);
+            return;
+        }
+        double currentSeconds = state == State.CURRENT ? getStateSeconds() : 0;
+        capacity += (UNMEASURED_CAPACITY_RATIO * minimumRate - capacity) * elapsed / CAPACITY_DECAY_SECONDS;
+        // A backlog also ends when its shard starts a backfill, which looks like a very high drain rate.
+        capacity =
+                Math.max(capacity, currentSeconds >= DRAIN_WINDOW_SECONDS ? drainRate : Math.min(drainRate, writeRate));
+        if (currentSeconds >= TREND_WINDOW_SECONDS) {
+            setBaselineRate(latest.drainedWriteRate());
         }
     }
 
-    private void updateLiveLimit(Progress progress, double drainRate, double elapsed) {
-        double baseDelay = linkDelay + tickInterval;
-        boolean saturated = progress.backlogAge() - baseDelay > SATURATED_QUEUEING_DELAY;
-        lastSaturatedTime = saturated ? progress.time() : lastSaturatedTime;
-        boolean stalled = updateStall(progress.time(), drainRate);
-        if (stalled) {
-            capacity = Math.max(capacity, drainRate);
-        } else if (saturated) {
-            // Only a region with a standing queue drains at its capacity; any other drains at the write rate.
-            capacity += (drainRate - capacity) * Math.min(1, elapsed);
-        } else {
-            capacity += (minimumCapacity - capacity) * elapsed / CAPACITY_DECAY_TIME;
-            capacity = Math.max(capacity, drainRate);
-        }
-
-        double window = capacity * (baseDelay + TARGET_QUEUEING_DELAY);
-        limit = Math.max(
-                capacity + (window - progress.backlogCost()) / CORRECTION_TIME,
-                Math.max(stalled ? STALLED_RATE_RATIO * steadyRate : 0, MIN_DRAIN_RATE_RATIO * drainRate));
+    private double computeLimit(double drainRate) {
+        double window = capacity * (TARGET_AGE_SECONDS + tickInterval);
+        double windowLimit = capacity + (window - latest.backlogCost()) / CORRECTION_SECONDS;
+        double baselineLimit = RATE_TOLERANCE_RATIO * baselineRate;
+        return switch (state) {
+            case UNREACHABLE, RECOVERING -> Double.POSITIVE_INFINITY;
+            case CURRENT, SATURATED ->
+                Math.max(
+                        windowLimit,
+                        Math.max(MIN_LIMIT_RATIO * drainRate, drainRate > baselineLimit ? baselineLimit : 0));
+            case IMPAIRED ->
+                Math.max(
+                        windowLimit,
+                        baselineLimit + baselineRate * Math.pow(getStateSeconds() / IMPAIRED_GROWTH_SECONDS, 2));
+        };
     }
 
-    /** Returns whether the region is stalled, or has been within the sample window. */
-    private boolean updateStall(double time, double drainRate) {
-        if (time == lastAdvanceTime && time >= stallExpiryTime && time - lastSaturatedTime >= MIN_UNSATURATED_TIME) {
-            steadyTime = time;
-            steadyRate = drainRate;
-        }
-        if (lastAdvanceTime == steadyTime && time - steadyTime >= MIN_STALL_TIME) {
-            stallExpiryTime = time + LIVE_SAMPLE_WINDOW;
-        }
-        return time < stallExpiryTime;
+    /** Returns the drain rate in the window before the last one. */
+    private double computePreviousRate(double windowSeconds) {
+        return history.computeRate(latest.time() - 2 * windowSeconds, latest.time() - windowSeconds);
+    }
+
+    /** The lower bound lets an idle region's stall count as a fault too. */
+    private void setBaselineRate(double writeRate) {
+        baselineRate = Math.max(writeRate, IMPAIRED_RATIO * minimumRate);
+    }
+
+    private void enterState(State next, double time) {
+        state = next;
+        stateStartTime = time;
+    }
+
+    private double getStateSeconds() {
+        return latest.time() - stateStartTime;
     }
 }

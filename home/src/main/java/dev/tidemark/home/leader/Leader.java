@@ -55,7 +55,7 @@ final class Leader {
         epochId = term.epochId();
         proposer = new Proposer(term, applied, this::stopLeading);
         regions = new RegionMonitor(term.loop());
-        flowControl = new FlowControl(term.loop(), timeline, term.settings(), regions.getSilenceTimeout());
+        flowControl = new FlowControl(term.loop(), timeline, term.settings(), regions.getReportTimeout());
         sequencer = new Sequencer(term, proposer, store, flowControl);
         deduplicator = new WriteDeduplicator(term, proposer, sequencer);
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
@@ -120,11 +120,7 @@ final class Leader {
                     .ifPresent(next -> catalogService.changeCatalog(_ -> next));
             return;
         }
-        flowControl.updateRegion(
-                region,
-                regions.getReceivedSeqNo(region),
-                regions.getAppliedSeqNo(region, catalog),
-                regions.getSecondCopySeqNo(region, catalog));
+        flowControl.updateRegion(region, regions.getSyncedSeqNo(region), regions.getAppliedSeqNo(region, catalog));
         planChange(region, () -> rebuilds.evaluateReport(status, editor))
                 .or(() -> planChange(region, () -> membership.evaluateReport(status, editor)))
                 .ifPresent(next -> catalogService.changeCatalog(_ -> next));

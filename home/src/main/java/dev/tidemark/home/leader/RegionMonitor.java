@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The latest report of every relay in this term, combined by region. Confined to the term's event loop. */
@@ -42,7 +41,7 @@ final class RegionMonitor {
     }
 
     /** Returns how long a region may send no report before flow control disregards it. */
-    Duration getSilenceTimeout() {
+    Duration getReportTimeout() {
         return recentReportAge.plus(REPORT_GAP);
     }
 
@@ -77,10 +76,10 @@ final class RegionMonitor {
                 .toList();
     }
 
-    /** Returns the position that the region's most advanced relay has received. */
-    long getReceivedSeqNo(String region) {
+    /** Returns the position that the region's most advanced relay has received and synced. */
+    long getSyncedSeqNo(String region) {
         return listUsableReports(region, recentReportAge).stream()
-                .mapToLong(report -> report.status().link().receivedSeqNo())
+                .mapToLong(report -> report.status().link().syncedSeqNo())
                 .reduce(0, Math::max);
     }
 
@@ -91,31 +90,6 @@ final class RegionMonitor {
     long getAppliedSeqNo(String region, Catalog catalog) {
         return collectShardPositions(region, catalog).values().stream()
                 .filter(seqNo -> seqNo >= 0)
-                .reduce(Long.MAX_VALUE, Math::min);
-    }
-
-    /**
-     * Returns the position that every serving shard has applied on two replicas, of those that are open and follow the
-     * stream. A failover needs no more, so further replicas do not count.
-     */
-    long getSecondCopySeqNo(String region, Catalog catalog) {
-        Set<ShardId> servingShards = collectShardPositions(region, catalog).keySet();
-        Map<ShardId, Map<String, Long>> positions = new HashMap<>();
-        for (Report report : listUsableReports(region, recentReportAge)) {
-            report.status()
-                    .replicas()
-                    .forEach((node, replicas) -> replicas.stream()
-                            .filter(replica -> replica.state() == ReplicaStatus.State.FOLLOWING
-                                    && replica.appliedSeqNo() > 0
-                                    && servingShards.contains(replica.shard()))
-                            .forEach(replica -> positions
-                                    .computeIfAbsent(replica.shard(), _ -> new HashMap<>())
-                                    .merge(node, replica.appliedSeqNo(), Math::max)));
-        }
-        return positions.values().stream()
-                .flatMap(byNode -> byNode.values().stream()
-                        .sorted(Comparator.reverseOrder())
-                        .limit(2))
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 

@@ -13,7 +13,7 @@ final class RequestQueue {
     static final int MAX_TURN_OPERATION_COUNT = 128;
     private static final int SHORT_TURN_OPERATION_COUNT = 36;
     static final int MAX_TURN_BYTES = 256 << 10;
-    private static final int LARGE_RECORD_BYTES = 16 << 10;
+    private static final int LARGE_RECORD_BYTES = 4 << 10;
 
     private final Deque<PendingRequest> requests = new ArrayDeque<>();
     private final long timeoutNanos;
@@ -42,7 +42,7 @@ final class RequestQueue {
 
     /**
      * Shortens the turns of a request once {@code sequenced} has emitted far more than its size suggested, as a small
-     * update of a large document does. Its items that are in slices are withdrawn, so that other requests do not wait
+     * update of a large document does, or is that much more work to index. Its items that are in slices are withdrawn, so that other requests do not wait
      * for them.
      */
     void noteRecordBytes(Item sequenced, int recordBytes) {

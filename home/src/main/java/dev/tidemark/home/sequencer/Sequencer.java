@@ -257,14 +257,13 @@ public final class Sequencer {
                 DocumentRecord record = change.createRecord(proposer.getNextSeqNo());
                 DocumentState state = change.createState(record.seqNo());
                 int recordBytes = record.id().length() + state.getSourceLength();
-                double cost = FlowControl.computeCost(recordBytes);
+                double cost = FlowControl.computeCost(change.weightedBytes());
                 flowControl.chargeCost(cost);
                 recentWrites.addState(change.key(), state);
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.proposeDocument(record, change.delta(), recordBytes, cost);
-
-                queue.noteRecordBytes(item, recordBytes);
+                queue.noteRecordBytes(item, change.weightedBytes());
                 completeItem(item, result);
             }
         }

@@ -63,6 +63,15 @@ final class IndexRules {
         }
     }
 
+    /** As {@link Schema#computeWeightedBytes}, for the most expensive generation in use. */
+    int computeWeightedBytes(String id, byte[] source) {
+        int weightedBytes = 0;
+        for (Schema schema : schemas) {
+            weightedBytes = Math.max(weightedBytes, schema.computeWeightedBytes(id, source));
+        }
+        return weightedBytes;
+    }
+
     private void checkLength(String id, byte[] source) {
         if (source.length > maxDocumentBytes) {
             throw ApiException.illegalArgument("document [" + id + "] has " + source.length

@@ -65,7 +65,7 @@ public final class ParsedWrite {
             if (operation.type() == WriteOperation.Type.DELETE) {
                 checkSeqNo(current);
                 Outcome outcome = current.kind() == Kind.LIVE ? Outcome.DELETED : Outcome.NOT_FOUND;
-                return new Resolution.Changed(key, outcome, computeVersion(current), null);
+                return new Resolution.Changed(key, outcome, computeVersion(current), null, null, 0);
             }
             if (update != null) {
                 return resolveUpdate(update, current);
@@ -102,7 +102,7 @@ public final class ParsedWrite {
         }
         checkSeqNo(current);
         Outcome outcome = current.kind() == Kind.LIVE ? Outcome.UPDATED : Outcome.CREATED;
-        return new Resolution.Changed(key, outcome, version, operation.body());
+        return createPut(outcome, version, operation.body(), null);
     }
 
     private Resolution resolveUpdate(UpdateBody body, DocumentState current) {
@@ -117,7 +117,7 @@ public final class ParsedWrite {
                 return resolveFinalDelete(current);
             }
             index.validateSource(key.id(), body.upsert());
-            return new Resolution.Changed(key, Outcome.CREATED, computeVersion(current), body.upsert());
+            return createPut(Outcome.CREATED, computeVersion(current), body.upsert(), null);
         }
         checkSeqNo(current);
         SourceMerger.Merged merged = SourceMerger.mergeSource(Objects.requireNonNull(current.source()), body.patch());
@@ -125,12 +125,16 @@ public final class ParsedWrite {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }
         index.validateMerged(key.id(), merged, body.patch(), current.seqNo());
-        return new Resolution.Changed(
-                key,
+        return createPut(
                 Outcome.UPDATED,
                 computeVersion(current),
                 merged.source(),
                 SourceDelta.findDelta(current, merged.source()));
+    }
+
+    private Resolution createPut(Outcome outcome, long version, byte[] source, @Nullable SourceDelta delta) {
+        return new Resolution.Changed(
+                key, outcome, version, source, delta, index.computeWeightedBytes(key.id(), source));
     }
 
     /** Returns the version after this write, or throws the conflict of an external version. */

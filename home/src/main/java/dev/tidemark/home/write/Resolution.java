@@ -14,17 +14,15 @@ public sealed interface Resolution {
     /** The write emits no record: it failed, or it is a no-op. */
     record Unchanged(WriteResult result) implements Resolution {}
 
-    /** The write emits a record: a put of {@code source}, or a tombstone if that is null. */
+    /** The write emits a record: a put of {@code source}, or a tombstone if that is null. {@code weightedBytes} measures the work of indexing it. */
     record Changed(
             DocumentKey key,
             Outcome outcome,
             long version,
             byte @Nullable [] source,
-            @Nullable SourceDelta delta) implements Resolution {
-        Changed(DocumentKey key, Outcome outcome, long version, byte @Nullable [] source) {
-            this(key, outcome, version, source, null);
-        }
-
+            @Nullable SourceDelta delta,
+            int weightedBytes)
+            implements Resolution {
         public DocumentRecord createRecord(long seqNo) {
             return source == null
                     ? new DocumentRecord.Delete(seqNo, key.indexId(), key.id(), version)

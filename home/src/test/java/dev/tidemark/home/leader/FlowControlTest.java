@@ -173,12 +173,12 @@ class FlowControlTest {
     void recoversSoonAfterRegionHasBeenVerySlow() {
         regionCapacity = 6_000;
         runLoad(3_000, 20);
+        maxLatencyMs = 0;
         regionCapacity = 300;
         runLoad(3_000, 7);
         regionCapacity = 6_000;
-        runLoad(3_000, 2);
-        maxLatencyMs = 0;
-        runLoad(3_000, 2);
+        // The backlog of 18,900 writes takes 6.3 s at the spare capacity.
+        runLoad(3_000, 7);
 
         assertThat(maxLatencyMs).isLessThan(100);
         assertThat(getLagMs()).isLessThan(1_000);
@@ -218,6 +218,78 @@ class FlowControlTest {
         runLoad(0, 10);
 
         assertThat(savedCount).isBetween(90L, 110L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9, 12, 25})
+    void keepsLimitingAnOverloadThroughAStall(int stallSeconds) {
+        regionCapacity = 1_500;
+        runLoad(0, 1);
+        runLoad(9_000, 10);
+        regionCapacity = 0;
+        runLoad(9_000, stallSeconds);
+        regionCapacity = 1_500;
+        runLoad(9_000, stallSeconds);
+
+        assertThat(maxLagMs).isLessThan((stallSeconds + 3) * 1_000L);
+        assertThat(getLagMs()).isLessThan(3_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 100, 1_000})
+    void doesNotSlowSteadyWritesForAnImpairedRegion(int remainingCapacity) {
+        regionCapacity = 6_000;
+        runLoad(3_000, 15);
+        maxLatencyMs = 0;
+        rejectedCount = 0;
+        regionCapacity = remainingCapacity;
+        runLoad(3_000, 15);
+        regionCapacity = 6_000;
+        runLoad(3_000, 18);
+
+        assertThat(rejectedCount).isZero();
+        assertThat(maxLatencyMs).isLessThan(100);
+        assertThat(getLagMs()).isLessThan(1_000);
+    }
+
+    @Test
+    void admitsAGrowingLoadWhileARegionStaysImpaired() {
+        regionCapacity = 6_000;
+        runLoad(500, 10);
+        regionCapacity = 100;
+        runLoad(500, 80);
+        runLoad(3_000, 5);
+
+        assertThat(maxLatencyMs).isLessThan(100);
+    }
+
+    @Test
+    void slowsSteadyWritesForARegionThatLosesLessThanHalfOfTheirRate() {
+        regionCapacity = 6_000;
+        runLoad(3_000, 15);
+        regionCapacity = 2_100;
+        runLoad(3_000, 20);
+
+        assertThat(maxLagMs).isLessThan(3_000);
+    }
+
+    /** The region indexes 1 kB of prefixes six times as slowly as plain text, of which it could apply 1,200. */
+    @Test
+    void chargesDocumentsByTheirIndexingWork() {
+        home.createIndex("prefixes", """
+                {'settings': {'analysis': {'filter.prefixes': {'type': 'edge_ngram', 'max_gram': 20},
+                                           'analyzer.default': {'tokenizer': 'standard', 'filter': 'prefixes'}}},
+                 'mappings': {'properties': {'text': {'type': 'text'}}}}""");
+        byte[] source = SimulatedHome.encodeJson("{'text':'" + "jacket ".repeat(140) + "'}");
+        regionCapacity = 200;
+        runLoad(0, 1);
+        startBulkLoaders(
+                2,
+                Collections.nCopies(200, new WriteOperation(WriteOperation.Type.INDEX, "prefixes", "a", source, null)));
+        runLoad(0, 15);
+
+        assertThat(maxLagMs).isLessThan(2_500);
+        assertThat(savedCount).isGreaterThan(2_500);
     }
 
     private void startBulkLoaders(int loaderCount, List<WriteOperation> operations) {

@@ -147,7 +147,7 @@ class DocumentStoreTest {
         byte[] source = random.nextInt(10) == 0 ? null : text.getBytes(UTF_8);
         SourceDelta delta = source == null ? null : SourceDelta.findDelta(previous, source);
         Resolution.Changed change = new Resolution.Changed(
-                new DocumentKey(INDEX_ID, id), WriteResult.Outcome.UPDATED, version, source, delta);
+                new DocumentKey(INDEX_ID, id), WriteResult.Outcome.UPDATED, version, source, delta, 0);
         DocumentRecord record = change.createRecord(++seqNo);
         states.put(id, change.createState(seqNo));
         expected.put(id, record);

@@ -24,6 +24,7 @@ final class MemoryNodeStorage implements NodeStorage {
     private final String node;
     private final Checkers checkers;
     private final Map<ShardId, NavigableMap<Long, StoredCommit>> commitsByShard = new LinkedHashMap<>();
+    private long appliedRecordCount;
     private boolean full;
     private boolean errorInjected;
 
@@ -36,6 +37,14 @@ final class MemoryNodeStorage implements NodeStorage {
         MemoryNodeStorage copy = new MemoryNodeStorage(node, checkers);
         commitsByShard.forEach((shard, commits) -> copy.commitsByShard.put(shard, new TreeMap<>(commits)));
         return copy;
+    }
+
+    long getAppliedRecordCount() {
+        return appliedRecordCount;
+    }
+
+    void countAppliedRecord() {
+        appliedRecordCount++;
     }
 
     void setFull(boolean full) {

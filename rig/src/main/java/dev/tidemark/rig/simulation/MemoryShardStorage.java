@@ -168,6 +168,7 @@ final class MemoryShardStorage implements ShardStorage {
 
         @Override
         public void applyRecord(DocumentRecord record, Mode mode) {
+            node.countAppliedRecord();
             DocumentRecord replaced = recordsByHash.put(HashRange.hashId(record.id()), record);
             checkers.order().checkOverwrite(replica, replaced, record, mode == Mode.BACKFILL_ABSENT);
         }

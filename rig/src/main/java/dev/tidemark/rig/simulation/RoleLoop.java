@@ -4,6 +4,7 @@ import dev.tidemark.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,7 +17,7 @@ final class RoleLoop implements EventLoop {
     private final IntSupplier delayFactor;
 
     /** Not zero while a blocking task runs. */
-    private Duration callbackDelay = Duration.ZERO;
+    private Supplier<Duration> callbackDelay = () -> Duration.ZERO;
 
     RoleLoop(EventLoop process, RandomGenerator random, IntSupplier delayFactor) {
         this.process = process;
@@ -24,17 +25,19 @@ final class RoleLoop implements EventLoop {
         this.delayFactor = delayFactor;
     }
 
-    Executor createExecutor(int maxDelayMs) {
-        return task -> process.schedule(drawDelay(maxDelayMs), () -> {
-            callbackDelay = drawDelay(maxDelayMs);
+    /** A task, and what it passes to the loop, also wait for the work that {@code resource} has been given by then. */
+    Executor createExecutor(int maxDelayMs, Throughput resource) {
+        return task -> process.schedule(drawDelay(maxDelayMs).plus(resource.computeBacklog()), () -> {
+            Duration delay = drawDelay(maxDelayMs);
+            callbackDelay = () -> delay.plus(resource.computeBacklog());
             task.run();
-            callbackDelay = Duration.ZERO;
+            callbackDelay = () -> Duration.ZERO;
         });
     }
 
     @Override
     public void execute(Runnable task) {
-        process.schedule(callbackDelay, task);
+        process.schedule(callbackDelay.get(), task);
     }
 
     @Override
@@ -49,7 +52,7 @@ final class RoleLoop implements EventLoop {
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-        return process.schedule(delay.plus(callbackDelay), task);
+        return process.schedule(delay.plus(callbackDelay.get()), task);
     }
 
     @Override

@@ -1,9 +1,13 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.channel.backfill.PacedBackfillRequest.TimedChunk;
+import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.ShapedLink;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
@@ -13,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes, network, clock and checkers of one run. Not thread-safe. */
 final class SimulatedCluster {
@@ -26,6 +31,7 @@ final class SimulatedCluster {
     private final CommittedHistory history;
     private final Checkers checkers;
     private final LogGroup logGroup;
+    private @Nullable ShapedLink link;
     private final List<SimulatedNode> nodes = new ArrayList<>();
 
     SimulatedCluster(long seed, Scenario scenario, Defect defect) {
@@ -104,6 +110,23 @@ final class SimulatedCluster {
     void removeNode(SimulatedNode node) {
         node.killProcess(node.getDisks());
         nodes.remove(node);
+    }
+
+    /** Limits what the home region sends to other regions. Call it before {@link #startNodes}. */
+    ShapedLink shapeLink(double megabitsPerSecond) {
+        link = new ShapedLink(simulation, megabitsPerSecond, payload -> switch (payload) {
+            case Frame frame -> frame.batch().payload().length;
+            case TimedChunk timed -> timed.chunk().payload().length;
+            default -> 0;
+        });
+        return link;
+    }
+
+    RoleContext connectToLink(RoleContext context) {
+        return link == null
+                        || !context.node().region().equals(scenario.topology().homeRegion())
+                ? context
+                : link.wrapContext(context);
     }
 
     void startNodes() {

@@ -25,6 +25,8 @@ final class SimulatedNode {
 
     private final SimulatedCluster cluster;
     private final NodeSpec spec;
+    private final Throughput cpu;
+    private final Throughput disk;
     private NodeDisks disks;
     private SimulatedDisk witnessDisk = new SimulatedDisk();
     private boolean slowDisk;
@@ -36,6 +38,19 @@ final class SimulatedNode {
         this.cluster = cluster;
         this.spec = spec;
         disks = createEmptyDisks();
+        cpu = new Throughput(cluster.getSimulation(), () -> disks.replicas.getAppliedRecordCount());
+        disk = new Throughput(
+                cluster.getSimulation(), () -> disks.homeLog.getAppendedBytes() + disks.relayLog.getAppendedBytes());
+    }
+
+    /** Its unit is a record that a replica applies. */
+    Throughput getCpu() {
+        return cpu;
+    }
+
+    /** Its unit is a byte that is appended to a channel log. */
+    Throughput getDisk() {
+        return disk;
     }
 
     NodeSpec getSpec() {
@@ -91,17 +106,17 @@ final class SimulatedNode {
             RoleContext direct = cluster.getNetwork()
                     .startRole(spec.name(), role, cluster.getScenario().settings());
             RoleLoop loop = new RoleLoop(direct.loop(), direct.random(), () -> slowDisk ? SLOW_DISK_FACTOR : 1);
-            RoleContext context = wrapContext(direct, membership, loop);
+            RoleContext context = wrapContext(cluster.connectToLink(direct), membership, loop);
             if (role == TopologyGossip.getGossipRole(spec)) {
                 TopologyGossip.start(context, disks.topology);
             }
-            Executor diskExecutor = loop.createExecutor(6);
+            Executor diskExecutor = loop.createExecutor(6, disk);
             switch (role) {
                 case LOG -> cluster.getLogGroup().addMember(new LogNode(context, cluster, disks, diskExecutor));
                 case RELAY -> relay = startRelay(context, diskExecutor);
                 case INDEX -> {
                     IndexExecutors executors = new IndexExecutors(
-                            loop.createExecutor(15), loop.createExecutor(100), loop.createExecutor(20));
+                            loop.createExecutor(15, cpu), loop.createExecutor(100, cpu), loop.createExecutor(20, cpu));
                     index = new IndexNode(context, disks.replicas, executors, cluster.getCheckers());
                 }
                 case GATEWAY -> gateway = new GatewayNode(context, cluster.getCheckers());

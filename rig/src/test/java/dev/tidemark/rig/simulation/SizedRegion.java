@@ -19,16 +19,20 @@ record SizedRegion(int indexNodeCount, int gatewayCount, int shardCount, int cop
 
     /** Returns the cluster once its index exists. */
     SimulatedCluster startCluster(long seed, Defect defect) {
+        return startCluster(createCluster(seed, defect, Map.of("search.batch_interval", "0ms")));
+    }
+
+    SimulatedCluster createCluster(long seed, Defect defect, Map<String, String> settings) {
         List<NodeSpec> nodes = new ArrayList<>();
         addNodes(nodes, "home", "node", 3, List.of(Role.LOG, Role.RELAY, Role.INDEX, Role.GATEWAY));
         addNodes(nodes, NAME, "relay", 3, List.of(Role.RELAY));
         addNodes(nodes, NAME, "index", indexNodeCount, List.of(Role.INDEX));
         addNodes(nodes, NAME, "gateway", gatewayCount, List.of(Role.GATEWAY));
-        SimulatedCluster cluster = new SimulatedCluster(
-                seed,
-                new Scenario(
-                        new Topology("home", nodes), new Settings(Map.of("search.batch_interval", "0ms")), List.of()),
-                defect);
+        return new SimulatedCluster(
+                seed, new Scenario(new Topology("home", nodes), new Settings(settings), List.of()), defect);
+    }
+
+    SimulatedCluster startCluster(SimulatedCluster cluster) {
         cluster.startNodes();
         cluster.getSimulation().runFor(Duration.ofSeconds(1));
         String body = "{\"settings\":{\"number_of_shards\":" + shardCount + ",\"number_of_replicas\":" + (copyCount - 1)

@@ -11,6 +11,7 @@ import java.util.Optional;
 public final class FaultyDisk implements Disk {
     private final SimulatedDisk delegate;
     private boolean full;
+    private long appendedBytes;
 
     public FaultyDisk(SimulatedDisk delegate) {
         this.delegate = delegate;
@@ -18,6 +19,10 @@ public final class FaultyDisk implements Disk {
 
     public SimulatedDisk getDelegate() {
         return delegate;
+    }
+
+    public long getAppendedBytes() {
+        return appendedBytes;
     }
 
     public void setFull(boolean full) {
@@ -39,6 +44,7 @@ public final class FaultyDisk implements Disk {
 
             @Override
             public void append(byte[] bytes) {
+                appendedBytes += bytes.length;
                 file.append(full ? Arrays.copyOf(bytes, bytes.length / 2) : bytes);
                 requireSpace();
             }

@@ -1,14 +1,11 @@
-package dev.tidemark.channel;
+package dev.tidemark.transport.simulation;
 
-import dev.tidemark.channel.backfill.PacedBackfillRequest.TimedChunk;
-import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Message;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
-import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,9 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
 
 /**
- * Gives all that the log nodes send to other regions one capacity, and a round trip of 250 ms. Messages travel as
+ * Gives all that its roles send to other regions one capacity, and a round trip of 250 ms. Messages travel as
  * packets on TCP connections: a dropped packet is sent again one round trip later, and blocks its connection until then.
  */
 public final class ShapedLink {
@@ -63,6 +61,7 @@ public final class ShapedLink {
     }
 
     private final Simulation simulation;
+    private final ToIntFunction<Object> payloadSizer;
     private final Map<String, Deque<Transfer>> connections = new HashMap<>();
     private final Map<String, Integer> stripeCounters = new HashMap<>();
 
@@ -76,7 +75,9 @@ public final class ShapedLink {
     private long maxQueueNanos;
     private long droppedBytes;
 
-    public ShapedLink(Simulation simulation, double megabitsPerSecond) {
+    /** {@code payloadSizer} returns the bytes of the records in a message or response. */
+    public ShapedLink(Simulation simulation, double megabitsPerSecond, ToIntFunction<Object> payloadSizer) {
+        this.payloadSizer = payloadSizer;
         this.simulation = simulation;
         setCapacity(megabitsPerSecond);
     }
@@ -116,7 +117,8 @@ public final class ShapedLink {
         simulation.schedule(duration.toNanos(), () -> enqueuePacket(new Packet(host, transfer, 1)));
     }
 
-    RoleContext wrapContext(RoleContext context) {
+    /** Returns the context of a role whose messages to other regions cross this link. */
+    public RoleContext wrapContext(RoleContext context) {
         return new RoleContext(
                 context.node(),
                 context.membership(),
@@ -134,12 +136,7 @@ public final class ShapedLink {
     }
 
     private void sendPayload(String host, String destination, Lane lane, Object payload, Runnable departure) {
-        int bytes = 100
-                + switch (payload) {
-                    case Frame frame -> frame.batch().payload().length;
-                    case TimedChunk timed -> timed.chunk().payload().length;
-                    default -> 0;
-                };
+        int bytes = 100 + payloadSizer.applyAsInt(payload);
         Transfer transfer = new Transfer(selectConnection(host, destination, lane), departure, bytes);
         transfer.connection.add(transfer);
         for (int offset = 0; offset < bytes; offset += PACKET_BYTES) {
@@ -250,7 +247,7 @@ public final class ShapedLink {
                         sendPayload(
                                 context.node().name(),
                                 sender.node(),
-                                Lane.BULK,
+                                payloadSizer.applyAsInt(response) > 0 ? Lane.BULK : Lane.CONTROL,
                                 response,
                                 () -> delayed.complete(response));
                         return delayed;

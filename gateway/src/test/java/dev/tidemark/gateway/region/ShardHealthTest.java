@@ -1,0 +1,53 @@
+package dev.tidemark.gateway.region;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.Tick;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ShardHealthTest {
+    private static final Tick POINT = new Tick(1_000, 100, 1);
+
+    @ParameterizedTest
+    @CsvSource({"first second, 70, 0", "first second, 69, 1", "first unreported, 100, 1", "first, 1, 0"})
+    void countsShardsWhoseSecondCopyIsTooFarBehind(String placedNodes, int secondTickNumber, int expectedCount) {
+        Generation generation = new Generation(
+                1,
+                1,
+                new Layout(1, 1, false, "{}", "{}"),
+                Generation.Source.HOME,
+                Map.of("eu", List.of(List.of(placedNodes.split(" ")))));
+        IndexMetadata index = new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null);
+        RegionStatus status = new RegionStatus(
+                "eu",
+                "relay",
+                POINT,
+                0L,
+                Map.of(),
+                new LinkStatus(null, null, List.of(), 0, 0, 0, 0, false),
+                Map.of(
+                        "first",
+                        createReplicas(POINT),
+                        "second",
+                        createReplicas(new Tick(10L * secondTickNumber, secondTickNumber, 1))),
+                List.of());
+
+        assertThat(ShardHealth.countShardsWithoutStandby(List.of(index), status, 30))
+                .isEqualTo(expectedCount);
+    }
+
+    private static List<ReplicaStatus> createReplicas(Tick tick) {
+        return List.of(new ReplicaStatus(
+                new ShardId(1, 1, 0), ReplicaStatus.State.FOLLOWING, List.of(tick), tick.seqNo(), 0, 0, 0, 0, null));
+    }
+}

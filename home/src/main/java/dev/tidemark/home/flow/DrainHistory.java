@@ -1,0 +1,33 @@
+package dev.tidemark.home.flow;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The total cost that one region had applied at each of its recent advances. An overloaded replica advances in large
+ * steps, so every rate is measured from an advance. Times are in seconds. Not thread-safe.
+ */
+final class DrainHistory {
+    private final NavigableMap<Double, Double> costsByTime = new TreeMap<>();
+
+    void addAdvance(double time, double drainedCost) {
+        costsByTime.put(time, drainedCost);
+    }
+
+    /** Keeps what {@link #computeRate} needs for a {@code startTime} of {@code time} or later. */
+    void discardBefore(double time) {
+        costsByTime.headMap(findAdvance(time).getKey()).clear();
+    }
+
+    /** Returns the cost per second from the last advance at or before {@code startTime} to {@code endTime}. */
+    double computeRate(double startTime, double endTime) {
+        Map.Entry<Double, Double> start = findAdvance(startTime);
+        return (findAdvance(endTime).getValue() - start.getValue()) / (endTime - Math.min(startTime, start.getKey()));
+    }
+
+    private Map.Entry<Double, Double> findAdvance(double time) {
+        Map.Entry<Double, Double> advance = costsByTime.floorEntry(time);
+        return advance == null ? costsByTime.firstEntry() : advance;
+    }
+}
