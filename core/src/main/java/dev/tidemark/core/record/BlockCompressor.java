@@ -12,20 +12,16 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * Compresses a block on its own, so that a stream can start at any block. Layout: a format byte, the decompressed
- * length (int), and a zstd frame of the block or of its {@link DigramCodec} encoding. Thread-safe.
+ * length (int), and a zstd frame of the block. A frame of its {@link DigramCodec} encoding is only read. Thread-safe.
  */
 final class BlockCompressor {
     private static final byte ZSTD_FORMAT = 3;
     private static final byte DIGRAM_ZSTD_FORMAT = 4;
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
-    private static final int MIN_DIGRAM_BLOCK_BYTES = 16 << 10;
     static final int DEFAULT_LEVEL = 3;
 
     /** Takes half of the default level's time, for 4% more bytes. */
     static final int FAST_LEVEL = 1;
-
-    /** A code stands for up to two bytes, so short matches pay. */
-    private static final int DIGRAM_MIN_MATCH_BYTES = 4;
 
     private static final int MAX_IDLE_CONTEXT_COUNT = 8;
     private static final Queue<ZstdCompressCtx> IDLE_COMPRESSORS = new ArrayBlockingQueue<>(MAX_IDLE_CONTEXT_COUNT);
@@ -35,21 +31,13 @@ final class BlockCompressor {
 
     /** The {@code block} must start at offset 0. */
     static byte[] compressBlock(BytesRef block, int level) {
-        BytesRef digrams = block.length < MIN_DIGRAM_BLOCK_BYTES
-                ? new BytesRef()
-                : DigramCodec.encodeBytes(block.bytes, block.length);
-        boolean withDigrams = digrams.length > 0;
-        BytesRef input = withDigrams ? digrams : block;
-        byte[] output = new byte[HEADER_BYTES + Math.toIntExact(Zstd.compressBound(input.length))];
-        ByteBuffer.wrap(output)
-                .put(withDigrams ? DIGRAM_ZSTD_FORMAT : ZSTD_FORMAT)
-                .putInt(block.length);
+        byte[] output = new byte[HEADER_BYTES + Math.toIntExact(Zstd.compressBound(block.length))];
+        ByteBuffer.wrap(output).put(ZSTD_FORMAT).putInt(block.length);
         ZstdCompressCtx context = Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), ZstdCompressCtx::new);
         try {
             int frameLength = context.setLevel(level)
-                    .setMinMatch(withDigrams ? DIGRAM_MIN_MATCH_BYTES : 0)
                     .compressByteArray(
-                            output, HEADER_BYTES, output.length - HEADER_BYTES, input.bytes, 0, input.length);
+                            output, HEADER_BYTES, output.length - HEADER_BYTES, block.bytes, 0, block.length);
             return Arrays.copyOf(output, HEADER_BYTES + frameLength);
         } finally {
             if (!IDLE_COMPRESSORS.offer(context)) {

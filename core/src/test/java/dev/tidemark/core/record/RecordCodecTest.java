@@ -2,7 +2,6 @@ package dev.tidemark.core.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.github.luben.zstd.Zstd;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
@@ -13,7 +12,10 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -48,7 +50,7 @@ class RecordCodecTest {
                 .isEqualTo(records);
     }
 
-    /** Text with a share of arbitrary bytes, which need escapes, and at a high share rule out the digram step. */
+    /** Text with a share of arbitrary bytes. */
     @Property(tries = 100)
     void decodesLargeBatchesOfText(
             @ForAll long seed,
@@ -67,11 +69,17 @@ class RecordCodecTest {
     }
 
     @Test
-    void compressesTextBetterThanZstdAlone() {
-        byte[] source = createText(new Random(1), 100_000);
+    void decodesTheDigramFormatOfStoredData() throws IOException {
+        byte[] source = createText(new Random(1), 17_000);
+        for (int value = 0; value < 256; value++) {
+            source[value] = (byte) value;
+        }
+        byte[] stored = Files.readAllBytes(Path.of("src/test/resources/digram-records"));
 
-        assertThat(RecordCodec.encodeRecords(List.of(new DocumentRecord.Put(1, 1, "id", 1, source)), true))
-                .hasSizeLessThan(Zstd.compress(source, 3).length * 9 / 10);
+        assertThat(stored).startsWith(4);
+        assertThat(RecordCodec.decodeRecords(stored))
+                .usingRecursiveComparison()
+                .isEqualTo(List.of(new DocumentRecord.Put(1, 1, "id", 1, source)));
     }
 
     private static byte[] createText(Random random, int length) {
