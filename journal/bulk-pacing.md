@@ -167,8 +167,8 @@ We had blamed flow control for admitting the burst. It did bound the backlog, bu
 
 | case | before | after |
 | --- | --- | --- |
-| 72 Mbit/s and 6 s of held writes, a queue of 50 ms: maximum lag, dropped bytes | 5.8 s and growing, 279 MB | 1.3 s, 0.2 MB |
-| 100 Mbit/s and 2 s of held writes | 5.8 s, 357 MB | 1.0 s, 1.1 MB |
+| 72 Mbit/s and 6 s of held writes, a queue of 50 ms: maximum lag, dropped bytes | 5.8 s and growing, 279 MB | 1.5 s, 1.1 MB |
+| 100 Mbit/s and 2 s of held writes | 5.8 s, 357 MB | 0.9 s, 0.1 MB |
 | 10 Mbit/s of writes on 2 Mbit/s, a deep queue: the link's queue after 20 s | 79 s | under 5 s |
 
 On real processes with 4,000 writes/s, one run each on a busy machine, records took 55% of a link of 2.5 Mbit/s before, falling to 20%, and 77% after. At 1 Mbit/s they

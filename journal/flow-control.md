@@ -150,10 +150,11 @@ back the morning's traffic. A fixed timeout would only have moved the discontinu
 | 3,000 steady; the region applies 2,100: maximum lag | 1.9 s | 2.1 s |
 | Four bulk loads, then 40% less capacity: maximum lag | 2.4 to 2.9 s | 2.6 to 2.8 s |
 | A bulk load under `edge_ngram`: maximum lag | 5.0 s | 1.5 s |
-| Three times what a relay's disk takes, for 8 s (`CapacitySimulationTest`) | 6.7 s and growing | 2.8 s |
+| Three times what a relay's disk takes, for 8 s (`CapacitySimulationTest`) | 6.7 s and growing | 2.4 s |
 
 The bold cells are the price: a region at a third of its speed now falls further behind, and the other regions' writers notice nothing.
 The last row was found by giving the simulation capacity. The read point waits for the relays' sync, which no report contained.
+Reporting it gave 2.8 to 3.5 s, because each sync took the whole backlog, and the register then waited for the next one. A sync now takes a quarter of a large backlog.
 
 | | before | after |
 | --- | --- | --- |

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,7 @@ public final class SegmentLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
     private static final long TAIL_BYTES = 16 << 20;
     private static final long FLUSH_BYTES = 4 << 20;
+    private static final int BACKLOG_FLUSH_COUNT = 4;
     private static final long MAX_DECODED_READ_BYTES = 4 << 20;
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
@@ -251,11 +253,14 @@ public final class SegmentLog implements AutoCloseable {
             return;
         }
         flushing = true;
-        flushRequested = false;
-        List<SegmentStore.Write> writes = List.copyOf(pendingWrites);
-        StartPoint end = head;
-        CompletableFuture<Void> flush = nextFlush;
-        nextFlush = new CompletableFuture<>();
+        List<SegmentStore.Write> writes = List.copyOf(pendingWrites.subList(0, countNextWrites()));
+        boolean partial = writes.size() < pendingWrites.size();
+        flushRequested = partial;
+        StartPoint end = partial
+                ? Objects.requireNonNull(pendingWrites.get(writes.size()).start())
+                : head;
+        CompletableFuture<Void> flush = partial ? new CompletableFuture<>() : nextFlush;
+        nextFlush = partial ? nextFlush : new CompletableFuture<>();
         long floorSeqNo = retentionFloor.getAsLong();
         diskExecutor.execute(() -> {
             try {
@@ -274,6 +279,21 @@ public final class SegmentLog implements AutoCloseable {
                 loop.execute(() -> failFlush(e, flush));
             }
         });
+    }
+
+    /** Splits a large backlog, so that a saturated disk advances in small steps and also serves the read point's register. */
+    private int countNextWrites() {
+        long remainingBytes = Math.max(FLUSH_BYTES, unsyncedBytes) / BACKLOG_FLUSH_COUNT;
+        int writeCount = 0;
+        for (SegmentStore.Write write : pendingWrites) {
+            if (remainingBytes <= 0 && write.start() != null) {
+                break;
+            }
+            Batch batch = write.batch();
+            remainingBytes -= batch == null ? 0 : batch.payload().length;
+            writeCount++;
+        }
+        return writeCount;
     }
 
     private void finishFlush(int writeCount, StartPoint end, List<SeqNoRange> ranges, CompletableFuture<Void> flush) {

@@ -9,6 +9,7 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.transport.RoleContext;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -156,6 +158,23 @@ class SegmentLogTest {
         skipped.forEach(reopened::fillHole);
         syncLog(reopened);
         assertReadsHistory(reopened, 0, history.getHeadSeqNo());
+    }
+
+    @Test
+    void syncsALargeBacklogInStepsThatEachSurviveAPowerLoss() {
+        SegmentLog log = openLog(disk, "64mb");
+        Map<Long, SimulatedDisk> disksBySeqNo = new TreeMap<>();
+        log.setSyncListener(_ ->
+                disksBySeqNo.put(log.getSyncedSeqNo(), disk.getDelegate().copyAfterPowerLoss(simulation.getRandom())));
+        log.append(history.listBatches().getFirst());
+        byte[] payload = Arrays.copyOf(RecordCodec.encodeRecords(List.of(), false), 256 << 10);
+        IntStream.range(0, 20).forEach(_ -> log.append(history.addOpaqueBatch(payload, true)));
+
+        syncLog(log);
+
+        assertThat(disksBySeqNo).hasSizeGreaterThan(4).containsKey(history.getHeadSeqNo());
+        disksBySeqNo.forEach((seqNo, copy) ->
+                assertThat(openLog(copy, "64mb").getHeadSeqNo()).isEqualTo(seqNo));
     }
 
     private SegmentLog openLog(Disk logDisk, String retentionBytes) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.CheckIndex;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
@@ -109,6 +111,35 @@ class LuceneWriterTest {
         try (var children = Files.list(path.resolve(SHARD.toString()))) {
             assertThat(children.map(child -> child.getFileName().toString()))
                     .allMatch(name -> name.startsWith("commit-"));
+        }
+    }
+
+    /** The terms of this record would take 4 GB, twice the heap of the tests. Version 0.1.0 saved such records. */
+    @Test
+    void replaysARecordWithTooManyTokensUnindexed() throws IOException {
+        String settings = """
+                {"analysis": {"filter": {"prefixes": {"type": "edge_ngram", "max_gram": 255}},
+                              "analyzer": {"default": {"tokenizer": "standard", "filter": "prefixes"}}}}""";
+        String mappings = IntStream.range(0, 32)
+                .mapToObj(index -> "\"f" + index + "\": {\"type\": \"text\"}")
+                .collect(Collectors.joining(
+                        ",", "{\"properties\": {\"text\": {\"type\": \"text\", \"fields\": {", "}}}}"));
+        StringBuilder text = new StringBuilder();
+        while (text.length() < 1_000_000) {
+            text.append(text.length() % 256 == 0 ? ' ' : (char) ('a' + random.nextInt(26)));
+        }
+        byte[] source = ("{\"text\": \"" + text + "\"}").getBytes(StandardCharsets.UTF_8);
+        storage.close();
+        storage = node.openShard(SHARD, new Layout(1, 0, false, settings, mappings, 1), failures::add);
+        storage.loadCommits();
+
+        try (ShardWriter writer = storage.openWriter(null)) {
+            writer.applyRecord(new DocumentRecord.Put(1, SHARD.indexId(), "id", 1, source), ShardWriter.Mode.LIVE);
+
+            assertThat(writer.getUnindexedDocumentError()).contains("more than 2000000 tokens");
+            try (Snapshot snapshot = writer.openSnapshot()) {
+                assertThat(snapshot.getDocumentCount()).isOne();
+            }
         }
     }
 
