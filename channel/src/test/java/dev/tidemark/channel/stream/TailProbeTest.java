@@ -38,7 +38,7 @@ class TailProbeTest {
                 relay,
                 index.endpoint().getAddress(),
                 new Subscribe(1, 0, History.EMPTY, null, 1_000),
-                () -> 0,
+                new LogRate(),
                 relay.metrics().counter("retransmissions"));
         relay.loop().schedulePeriodically(Duration.ofMillis(10), () -> sender.sendHeartbeatIfDue(1));
 
