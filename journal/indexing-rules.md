@@ -35,6 +35,9 @@ ran out of memory, also on replay.
   That is 2 MB for plain fields, and 95 kB with an `edge_ngram` multi-field of 1 to 20. Only a longer source is analyzed, as a stream
   that ends at the limit. An update is checked after merging.
 
+The count first ran after validation, which analyzes a long text in every field to check its terms' lengths. On a running cluster the refusal then took
+longer than the write's timeout, although every unit test passed. It now runs first.
+
 A replica runs the same check, and stores a document that fails it unindexed. So a record that an older build saved cannot halt it. The limit is not a
 setting, because replicas that applied one record under different values would differ.
 

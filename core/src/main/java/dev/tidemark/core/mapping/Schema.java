@@ -83,8 +83,9 @@ public final class Schema {
 
     /** Checks that {@code source} is one UTF-8 JSON object that {@link #createDocument} accepts. */
     public void validateSource(String id, byte[] source, int maxDepth) {
-        SourceParser.parseSource(root, id, source, maxDepth, null);
+        // The count comes first, because it bounds the analysis that checks the length of each term.
         checkTokenCount(id, source);
+        SourceParser.parseSource(root, id, source, maxDepth, null);
     }
 
     /** Checks the limit on a document's tokens. A source that is too short to reach it is not parsed. */

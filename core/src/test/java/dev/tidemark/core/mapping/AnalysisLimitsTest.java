@@ -28,6 +28,14 @@ class AnalysisLimitsTest {
         assertAccepted(schema, "'" + "coat ".repeat(5_000) + "'");
     }
 
+    /** The syntax error after the text would be reported if validation analyzed all of it before counting. */
+    @Test
+    void stopsAtTheLimit() {
+        Schema schema = createSchema(PREFIX_ANALYSIS, createMultiFields("'type': 'text'", 32), 2);
+
+        assertRejected(schema, "'" + ("x".repeat(255) + " ").repeat(4_000) + "' !", "more than 2000000 tokens");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"text", "keyword", "long"})
     void limitsTheCopiesOfAnArray(String type) {
