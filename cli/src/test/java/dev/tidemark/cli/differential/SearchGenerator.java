@@ -19,6 +19,7 @@ final class SearchGenerator {
                 new TextQueryFeature(index, random),
                 new BooleanQueryFeature(random),
                 new AggregationFeature(index, random),
+                new FilterAggregationFeature(random),
                 new HitOptionsFeature(index, random));
     }
 
