@@ -43,6 +43,7 @@ public final class SearchHarness implements ShardView {
     final AggregationCache aggregationCache = new AggregationCache(Long.getLong("resultMegabytes", 0) << 20);
     LuceneSnapshot snapshot;
     CachedShard cachedShard;
+    int searchCount;
 
     public static void main(String[] arguments) throws Exception {
         Map<String, List<byte[]>> searches = new LinkedHashMap<>();
@@ -60,6 +61,12 @@ public final class SearchHarness implements ShardView {
             e.printStackTrace();
         }
         System.exit(0);
+    }
+
+    public static java.util.function.Consumer<byte[]> openSearcher(Path directory) throws Exception {
+        SearchHarness harness = new SearchHarness();
+        harness.openShard(directory);
+        return harness::executeSearch;
     }
 
     void openShard(Path directory) throws Exception {
@@ -97,9 +104,8 @@ public final class SearchHarness implements ShardView {
         Collections.shuffle(order, new Random(1));
         var threads = ManagementFactory.getThreadMXBean();
         long[] totals = new long[roundCount];
-        for (int round = 0, count = 0; round < roundCount; round++) {
+        for (int round = 0; round < roundCount; round++) {
             for (Map.Entry<String, byte[]> search : order) {
-                cachedShard = count++ % SEARCHES_PER_TICK == 0 ? null : cachedShard;
                 long startNanos = threads.getCurrentThreadCpuTime();
                 executeSearch(search.getValue());
                 long cpuNanos = threads.getCurrentThreadCpuTime() - startNanos;
@@ -117,6 +123,7 @@ public final class SearchHarness implements ShardView {
     }
 
     void executeSearch(byte[] body) {
+        cachedShard = searchCount++ % SEARCHES_PER_TICK == 0 ? null : cachedShard;
         List<ShardView> views = List.of(this);
         ShardSearchRequest request = new ShardSearchRequest(0, 0, "listings", List.of(SHARD), body, 0, false);
         try (FetchBudget budget = new FetchBudget(LIMITS, new Semaphore(1))) {

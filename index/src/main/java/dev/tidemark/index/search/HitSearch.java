@@ -136,7 +136,7 @@ final class HitSearch {
             long readCost = 0;
             long nextOpeningCost = 0;
             for (int from = start; from < end && (needsEveryMatch() || candidates.isCompetitive()); ) {
-                workspace.checkDeadline();
+                workspace.maybeCheckDeadline();
                 int version = needsEveryMatch() ? -1 : selector.getThresholdVersion();
                 if (matcher == null
                         || (version != openedVersion
@@ -181,6 +181,9 @@ final class HitSearch {
         }
 
         private void collectBatch(int[] docIds, int count, HitSelector.SegmentSelector candidates) throws IOException {
+            if (count > FIRST_BATCH_SIZE * GROWTH_FACTOR) {
+                workspace.checkDeadline();
+            }
             hits.addHitCount(counted || hits.isCountComplete() ? 0 : count);
             if (aggregations != null) {
                 aggregations.collectDocuments(docIds, count);

@@ -33,7 +33,6 @@ public final class CachedPostings implements FieldCopy {
 
     private static final int MIN_BIT_SET_DOC_FREQ = 256;
     private static final int SIGNATURES_PER_BATCH = 2048;
-    private static final int WORDS_PER_CACHE_LINE = 16;
 
     final MemorySegment memory;
     final int impactBits;
@@ -87,38 +86,6 @@ public final class CachedPostings implements FieldCopy {
     @Override
     public void close() {
         arena.close();
-    }
-
-    /**
-     * Looks {@code keys[i]} up in each {@code fields[i]} that is not null. The first two loops only load the slots and
-     * the entries, without a dependent branch, so that the cache misses of all lookups overlap.
-     */
-    public static @Nullable PostingList[] findTerms(@Nullable CachedPostings[] fields, TermKey[] keys) {
-        int[] loaded = new int[fields.length];
-        for (int i = 0; i < fields.length; i++) {
-            CachedPostings field = fields[i];
-            if (field != null) {
-                int slot = selectFirstSlot(keys[i].hash, field.slotCount);
-                long first = field.readSlot(slot);
-                long second = field.readSlot(selectNextSlot(slot, field.slotCount));
-                long differs = -((first >>> Integer.SIZE) ^ Integer.toUnsignedLong(keys[i].hash)) >> (Long.SIZE - 1);
-                loaded[i] = (int) ((first & ~differs) | (second & differs));
-            }
-        }
-        for (int i = 0; i < fields.length; i++) {
-            CachedPostings field = fields[i];
-            if (field != null) {
-                loaded[i] = field.readWord(loaded[i]) + field.readWord(loaded[i] + WORDS_PER_CACHE_LINE);
-            }
-        }
-        @Nullable PostingList[] lists = new PostingList[fields.length];
-        for (int i = 0; i < fields.length; i++) {
-            CachedPostings field = fields[i];
-            if (field != null) {
-                lists[i] = field.findTerm(keys[i]);
-            }
-        }
-        return lists;
     }
 
     public @Nullable PostingList findTerm(TermKey key) {

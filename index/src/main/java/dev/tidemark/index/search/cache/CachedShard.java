@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class CachedShard {
     private static final int MIN_CACHED_LIVE_COUNT = 1 << 12;
 
+    /** After about this many searches of a field its entries are read again, which tells the cache that they are still in use. */
+    private static final int MEAN_FIELD_REUSE_COUNT = 32;
+
+    private final SegmentCache cache;
+    private final Map<String, FieldPostings> postingsByField = new ConcurrentHashMap<>();
     private final Consumer<Throwable> onFailure;
     private final List<CachedSegment> segments = new ArrayList<>();
     private final Map<String, FieldStatistics> statistics = new ConcurrentHashMap<>();
@@ -30,10 +36,14 @@ public final class CachedShard {
     /** By field, and then by kind and segment. Racing threads fill the arrays on demand, with the same entries. */
     private final Map<String, SegmentCache.@Nullable Entry[]> entriesByField = new ConcurrentHashMap<>();
 
+    /** The copies of one field in all segments on disk. They are valid while the cache has dropped no further copy. */
+    private record FieldPostings(TermLookups lookups, long dropCount) {}
+
     record FieldStatistics(CollectionStatistics collection, LengthNormalization normalization) {}
 
     /** {@code searcher} must stay open. A failure to build a heap copy is reported to {@code onFailure}. */
     public CachedShard(SegmentCache cache, long indexId, IndexSearcher searcher, Consumer<Throwable> onFailure) {
+        this.cache = cache;
         this.onFailure = onFailure;
         for (LeafReaderContext leaf : searcher.getLeafContexts()) {
             segments.add(new CachedSegment(this, segments.size(), leaf, cache.findEntries(indexId, leaf.reader())));
@@ -70,6 +80,27 @@ public final class CachedShard {
                 new LengthNormalization(tokenCount, docCount));
         statistics.put(fieldName, result);
         return result;
+    }
+
+    TermLookups findPostings(String fieldName) throws IOException {
+        long dropCount = cache.getDropCount();
+        FieldPostings known = postingsByField.get(fieldName);
+        if (known != null
+                && known.dropCount() == dropCount
+                && ThreadLocalRandom.current().nextInt(MEAN_FIELD_REUSE_COUNT) > 0) {
+            return known.lookups();
+        }
+        @Nullable CachedPostings[] fields = new CachedPostings[segments.size()];
+        boolean complete = true;
+        for (int i = 0; i < fields.length; i++) {
+            fields[i] = segments.get(i).findPostings(fieldName);
+            complete &= fields[i] != null || segments.get(i).isInMemory();
+        }
+        TermLookups lookups = new TermLookups(fields);
+        if (complete) {
+            postingsByField.put(fieldName, new FieldPostings(lookups, dropCount));
+        }
+        return lookups;
     }
 
     /** Returns -1 unless an earlier search has recorded the count. */

@@ -54,7 +54,8 @@ public final class LiveSearcher extends IndexSearcher {
     }
 
     private LiveSearcher(IndexSearcher base, CachedShard shard, Runnable deadlineCheck, Map<Term, ShardTerm> terms) {
-        super(base.getTopReaderContext());
+        // With an executor, Lucene does not group the segments into slices at once.
+        super(base.getTopReaderContext(), Runnable::run);
         this.terms = terms;
         this.shard = shard;
         this.deadlineCheck = deadlineCheck;

@@ -33,9 +33,6 @@ final class PostingsCopier {
     private static final int NORM_COUNT = 256;
     private static final int MAX_FREQUENCY = 1 << 10;
 
-    /** Lookups and searches may load this many words past the last entry. */
-    private static final int PADDING_WORDS = 32;
-
     private final MemorySegment memory;
     private final int slotCount;
     private final int impactBits;
@@ -61,7 +58,7 @@ final class PostingsCopier {
     static long estimateBytes(Terms terms) throws IOException {
         return terms.getSumDocFreq() * ESTIMATED_BYTES_PER_POSTING
                 + terms.size() * ESTIMATED_BYTES_PER_TERM
-                + PADDING_WORDS * Integer.BYTES;
+                + TermLookups.PADDING_WORDS * Integer.BYTES;
     }
 
     /** Returns null if the copy would exceed {@code maxBytes}, or if the field has too many distinct impacts. */
@@ -69,7 +66,7 @@ final class PostingsCopier {
     static @Nullable CachedPostings copyField(LeafReader segment, String fieldName, long maxBytes) throws IOException {
         Terms terms = Terms.getTerms(segment, fieldName);
         int maxDoc = segment.maxDoc();
-        long wordCount = PADDING_WORDS;
+        long wordCount = TermLookups.PADDING_WORDS;
         int termCount = 0;
         for (TermsEnum iterator = terms.iterator(); iterator.next() != null; termCount++) {
             wordCount += TermKey.countWords(iterator.term().length)

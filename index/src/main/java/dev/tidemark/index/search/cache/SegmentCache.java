@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.lucene.index.FieldInfo;
@@ -53,6 +54,9 @@ public final class SegmentCache {
 
     /** The readers of a commit and of a writer that starts from it share their entries. Guarded by this. */
     private final Map<Object, SegmentEntries> entriesBySegmentId = new HashMap<>();
+
+    /** Rises after a copy is unlinked, and before it is retired. */
+    private final AtomicLong dropCount = new AtomicLong();
 
     /** {@code builder} runs the builds, at most one per field of each open segment. */
     public SegmentCache(long maxHeapBytes, long maxNativeBytes, Executor builder, LongSupplier nanoClock) {
@@ -96,6 +100,10 @@ public final class SegmentCache {
                 }
             }
         }
+    }
+
+    long getDropCount() {
+        return dropCount.get();
     }
 
     public synchronized long getUsedHeapBytes() {
@@ -364,6 +372,7 @@ public final class SegmentCache {
                 copy = null;
                 claimed = false;
                 budget.warmedEntries.remove(this);
+                dropCount.incrementAndGet();
                 leases.retireCopy(dropped);
             }
         }

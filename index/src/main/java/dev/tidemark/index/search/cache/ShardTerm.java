@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardTerm {
     private final CachedShard shard;
     private final Term term;
-    private final @Nullable CachedPostings[] fields;
+    private final TermLookups fields;
     private final @Nullable PostingList[] lists;
 
     /** Filled on demand. */
@@ -27,15 +27,12 @@ public final class ShardTerm {
     ShardTerm(CachedShard shard, Term term) throws IOException {
         this.shard = shard;
         this.term = term;
-        fields = new CachedPostings[shard.getSegments().size()];
-        for (int i = 0; i < fields.length; i++) {
-            fields[i] = shard.getSegments().get(i).findPostings(term.field());
-        }
-        TermKey[] keys = new TermKey[fields.length];
+        fields = shard.findPostings(term.field());
+        TermKey[] keys = new TermKey[shard.getSegments().size()];
         Arrays.fill(keys, new TermKey(term.bytes()));
-        lists = CachedPostings.findTerms(fields, keys);
-        docFreqs = new int[fields.length];
-        positions = new TermsEnum[fields.length];
+        lists = fields.findTerms(keys);
+        docFreqs = new int[keys.length];
+        positions = new TermsEnum[keys.length];
     }
 
     public String getFieldName() {
@@ -49,7 +46,7 @@ public final class ShardTerm {
 
     /** Counts deleted documents too. */
     public int getDocFreq(CachedSegment segment) throws IOException {
-        if (fields[segment.getIndex()] != null) {
+        if (fields.hasField(segment.getIndex())) {
             PostingList list = findCachedList(segment);
             return list == null ? 0 : list.getDocFreq();
         }

@@ -5,6 +5,7 @@ import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedTermsEnum;
 import dev.tidemark.index.search.cache.PostingList;
 import dev.tidemark.index.search.cache.TermKey;
+import dev.tidemark.index.search.cache.TermLookups;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,7 +87,7 @@ final class TermSetPlan extends Plan {
         if (field != null && keys.length > 0) {
             CachedPostings[] fields = new CachedPostings[keys.length];
             Arrays.fill(fields, field);
-            for (PostingList postings : CachedPostings.findTerms(fields, keys)) {
+            for (PostingList postings : new TermLookups(fields).findTerms(keys)) {
                 if (postings != null) {
                     addCachedTerm(segment, postings, rareTerms);
                 }

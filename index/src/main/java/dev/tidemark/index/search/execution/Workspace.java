@@ -70,7 +70,7 @@ public final class Workspace {
     }
 
     /** Precedes one clause's work on one batch, so that a query with many clauses also ends on time. */
-    void maybeCheckDeadline() {
+    public void maybeCheckDeadline() {
         if (++clauseCount % CLAUSES_PER_DEADLINE_CHECK == 0) {
             deadlineCheck.run();
         }

@@ -195,7 +195,9 @@ public final class HitSelector {
                 return segment.getMaxDoc();
             }
             if (getValues() instanceof SortColumn.ColumnReader reader) {
-                return encodeKey(reader.readLong(0)) < threshold
+                long[] bounds = reader.column().getBounds(0, segment.getMaxDoc());
+                long bestKey = Math.max(encodeKey(bounds[0]), encodeKey(bounds[1]));
+                return reader.column().isDense() && bestKey < threshold
                         ? 0
                         : reader.column().findEndAfter(encodeKey(threshold));
             }
@@ -233,6 +235,10 @@ public final class HitSelector {
                     }
                 }
             } else if (bestFirst) {
+                if (getValues() instanceof SortColumn.ColumnReader reader) {
+                    // This read only lets the cache misses overlap.
+                    reader.readLongs(docIds, Math.min(count, capacity - addedCount), keys);
+                }
                 for (int i = 0; i < count && competitive; i++) {
                     long key = encodeKey(getValues().readLong(docIds[i]));
                     competitive = key >= threshold && addedCount < capacity;
