@@ -22,6 +22,9 @@ public final class PageLoader {
     /** Loading costs a system call, so it stops after this many samples without a disk read. */
     private static final int QUIET_SAMPLE_COUNT = 20;
 
+    /** Linux's default readahead of one page fault. Writing files reads less than this, of file system metadata. */
+    private static final long MIN_ACTIVE_SAMPLE_BYTES = 128 << 10;
+
     private static volatile int quietSampleCount;
     private static volatile long previousReadBytes;
 
@@ -44,7 +47,7 @@ public final class PageLoader {
 
     /** Takes one sample of the bytes that this process has read from a disk. While they are unknown, blocks are loaded. */
     public static void observeDiskReads(OptionalLong readBytes) {
-        boolean quiet = readBytes.equals(OptionalLong.of(previousReadBytes));
+        boolean quiet = readBytes.isPresent() && readBytes.getAsLong() - previousReadBytes < MIN_ACTIVE_SAMPLE_BYTES;
         previousReadBytes = readBytes.orElse(0);
         int nextCount = Math.min(quietSampleCount + 1, QUIET_SAMPLE_COUNT);
         quietSampleCount = quiet ? nextCount : 0;

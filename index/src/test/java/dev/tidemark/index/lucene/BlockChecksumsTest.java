@@ -132,10 +132,10 @@ class BlockChecksumsTest {
                 IndexInput input = files.openInput("blocks", IOContext.DEFAULT)) {
             PageLoader loader = new PageLoader(input, 12, 100);
             for (int i = 0; i <= 20; i++) {
-                PageLoader.observeDiskReads(OptionalLong.of(4096));
+                PageLoader.observeDiskReads(OptionalLong.of(4096L * i));
             }
             boolean loadsWithoutDiskReads = loader.loadBlocks(90, 91, 0);
-            PageLoader.observeDiskReads(OptionalLong.of(8192));
+            PageLoader.observeDiskReads(OptionalLong.of(1 << 20));
             assertThat(loadsWithoutDiskReads).isFalse();
             assertThat(loader.loadBlocks(98, 100, 0)).isTrue();
             assertThat(loader.loadBlocks(99, 100, 64)).isFalse();
