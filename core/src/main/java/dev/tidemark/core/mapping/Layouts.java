@@ -23,7 +23,7 @@ public final class Layouts {
 
     /** OpenSearch's settings that cannot change an answer. They are accepted, and not stored. */
     private static final Pattern IGNORED_SETTINGS = Pattern.compile(
-            "refresh_interval|codec|number_of_routing_shards|priority"
+            "refresh_interval|number_of_routing_shards|priority"
                     + "|max_(ngram_diff|shingle_diff|result_window)|mapping\\.\\w+\\.limit|write\\.wait_for_active_shards"
                     + "|(translog|merge|store|unassigned|soft_deletes|search\\.idle)\\..+|(queries|requests)\\.cache\\.enabled?"
                     + "|(search|indexing)\\.slowlog\\..+|uuid|creation_date|provided_name|version\\.created|replication\\.type");
@@ -50,6 +50,8 @@ public final class Layouts {
                 "number_of_shards", clusterSettings.get(CoreSettings.DEFAULT_SHARD_COUNT), 1, MAX_SHARD_COUNT);
         int replicaCount = readReplicaCount(reader, clusterSettings);
         boolean allowRecreate = DeletedIdPolicy.readPolicy(reader).explicitRecreate();
+        reader.getChoice(
+                "codec", "default", "lz4", "lucene_default", "best_compression", "zlib", "zstd", "zstd_no_dict");
         reader.findNode("sort");
         reader.findNode("analysis");
         reader.rejectUnreadKeys();

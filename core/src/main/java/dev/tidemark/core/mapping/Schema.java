@@ -39,6 +39,7 @@ public final class Schema {
     private final Map<String, Mapping> mappingsByPath;
     private final List<FieldMapping> fields = new ArrayList<>();
     private final List<SortKey> sortKeys;
+    private final boolean compressesSources;
     private final double maxTokensPerByte;
     private final double maxIndexingWeight;
     private final Analyzer analyzer = new FieldAnalyzer();
@@ -73,6 +74,7 @@ public final class Schema {
                                 .mapToDouble(Schema::getIndexingWeight)
                                 .sum())
                 .reduce(0, Math::max);
+        compressesSources = settings.path("codec").asString("").matches("(?i)best_compression|zlib|zstd|zstd_no_dict");
         sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
     }
 
@@ -156,6 +158,14 @@ public final class Schema {
     /** Returns the configured keys of the index sort. */
     public List<SortKey> getSortKeys() {
         return sortKeys;
+    }
+
+    /**
+     * Compression shrinks an index by a third, but costs microseconds for each hit, so it is off unless {@code index.codec}
+     * asks for it. It pays where the index would not fit the page cache. See journal/source-compression.md.
+     */
+    public boolean compressesSources() {
+        return compressesSources;
     }
 
     /** Returns all fields and multi-fields, in name order. */

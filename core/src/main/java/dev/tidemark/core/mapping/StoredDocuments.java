@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredDocuments {
     public static final String ID_FIELD = "_id";
     public static final String SEQ_NO_FIELD = "_seq_no";
-    private static final String SOURCE_FIELD = "_source";
+    public static final String SOURCE_FIELD = "_source";
     private static final byte FORMAT_VERSION = 2;
     private static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES;
 

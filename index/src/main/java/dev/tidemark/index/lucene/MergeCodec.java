@@ -1,8 +1,10 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.cache.FieldLengthFile;
 import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.codecs.DocValuesFormat;
 import org.apache.lucene.codecs.FieldsConsumer;
 import org.apache.lucene.codecs.FieldsProducer;
 import org.apache.lucene.codecs.NormsProducer;
@@ -13,6 +15,7 @@ import org.apache.lucene.index.Fields;
 import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.SegmentWriteState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lucene's default codec, with a cheaper merge of the postings of sorted segments. It writes the same bytes under the
@@ -34,6 +37,24 @@ final class MergeCodec extends Lucene104Codec {
             return DEFAULT_FORMAT.fieldsProducer(state);
         }
     };
+
+    private final @Nullable DocValuesFormat sourceFormat;
+
+    MergeCodec() {
+        this(null);
+    }
+
+    /** {@code sourceFormat}, if not null, replaces Lucene's format for the sources. */
+    MergeCodec(@Nullable DocValuesFormat sourceFormat) {
+        this.sourceFormat = sourceFormat;
+    }
+
+    @Override
+    public DocValuesFormat getDocValuesFormatForField(String field) {
+        return sourceFormat != null && field.equals(StoredDocuments.SOURCE_FIELD)
+                ? sourceFormat
+                : super.getDocValuesFormatForField(field);
+    }
 
     @Override
     public PostingsFormat getPostingsFormatForField(String field) {

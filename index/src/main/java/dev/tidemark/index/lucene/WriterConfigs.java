@@ -37,7 +37,7 @@ final class WriterConfigs {
             IndexWriter.IndexReaderWarmer mergeWarmer,
             Consumer<Throwable> onMergeFailure) {
         return new IndexWriterConfig(schema.getAnalyzer())
-                .setCodec(new MergeCodec())
+                .setCodec(new MergeCodec(schema.compressesSources() ? new CompressedSourceFormat() : null))
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(mergePolicy)
                 .setMergeScheduler(new BackgroundMergeScheduler(diskBudget, mergeRunner, onMergeFailure))
