@@ -51,13 +51,13 @@ public final class AggregationFile {
         }
         for (String line : AGGREGATIONS.split("\n")) {
             String[] parts = line.split(" ");
-            for (int i = 0; i < 200; i++) {
-                Listing listing = listings.createListing(i % 50, 0);
+            for (int i = 0; i < (parts[0].equals("global") ? 3 : 50); i++) {
+                Listing listing = listings.createListing(i, 0);
                 Map<String, String> queries = Map.of(
                         "category", "{'term':{'category':'" + listing.category() + "'}}",
                         "word", "{'match':{'title':'" + listing.title().split(" ")[1] + "'}}",
                         "all", "{'match_all':{}}");
-                for (String name : i < 12 && !parts[0].equals("terms_wide") ? List.of("category", "word", "all") : List.of("category", "word")) {
+                for (String name : i < 3 && !parts[0].equals("terms_wide") ? List.of("category", "word", "all") : List.of("category", "word")) {
                     output.println((name + "/" + parts[0] + "\t{'size':0,'query':$QUERY,'aggs':{" + parts[1] + "}}")
                             .replace("$QUERY", queries.get(name)).replace('\'', '"'));
                 }

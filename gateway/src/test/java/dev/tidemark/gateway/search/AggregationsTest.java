@@ -83,6 +83,16 @@ class AggregationsTest {
                         .as(body)
                         .isEqualTo(tree.evaluator().apply(documents));
             }
+            large.nodeCount = 1;
+            for (String field : List.of("brand", "tags", "sizes")) {
+                assertThat(large.executeSearch("{'aggs': {'a': {'cardinality': {'field': '" + field + "'}}}}")
+                                .at("/aggregations/a/value")
+                                .asLong())
+                        .isEqualTo(documents.stream()
+                                .flatMap(document -> document.fields().get(field).stream())
+                                .distinct()
+                                .count());
+            }
         }
     }
 

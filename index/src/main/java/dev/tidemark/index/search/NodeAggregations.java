@@ -4,7 +4,9 @@ import dev.tidemark.index.search.aggregation.Aggregation;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.aggregation.AggregationContext;
 import dev.tidemark.index.search.aggregation.AggregationPass;
+import dev.tidemark.index.search.aggregation.BucketBudget;
 import dev.tidemark.index.search.aggregation.PartialAggregate;
+import dev.tidemark.index.search.aggregation.SingleBucketAggregation;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.execution.DocRange;
@@ -16,15 +18,15 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
-import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** The aggregations of one search on an index node: a pass over the matches, and one for {@code global}. Not thread-safe. */
+/** The aggregations of one search on an index node: a pass over the matches, and further ones for {@code global}. Not thread-safe. */
 final class NodeAggregations implements AggregationContext {
     private final QueryParser parser;
     private final Function<CachedShard, QueryPlanner> planners;
-    private final SearchLimits limits;
+    private final BucketBudget bucketBudget;
     private final FetchBudget fetchBudget;
     private final SearchDeadline deadline;
     private final AggregationCache cache;
@@ -39,7 +41,7 @@ final class NodeAggregations implements AggregationContext {
             AggregationCache cache) {
         this.parser = parser;
         this.planners = planners;
-        this.limits = limits;
+        bucketBudget = new BucketBudget(SearchSettings.MAX_COLLECTED_BUCKETS.key(), limits.maxCollectedBuckets());
         this.fetchBudget = fetchBudget;
         this.deadline = deadline;
         this.cache = cache;
@@ -47,8 +49,16 @@ final class NodeAggregations implements AggregationContext {
 
     /** Returns the pass that must be given the matches of {@code query}, which is that of {@code search}. */
     AggregationPass createMatchPass(SearchDefinition search, Query query) {
-        return new AggregationPass(
-                query, String.valueOf(search.query()), selectAggregations(search, false), this, cache);
+        return createPass(
+                query,
+                search.query(),
+                search.aggregations().stream()
+                        .filter(aggregation -> !aggregation.isGlobal())
+                        .toList());
+    }
+
+    private AggregationPass createPass(Query query, @Nullable JsonNode queryJson, List<Aggregation> aggregations) {
+        return new AggregationPass(query, String.valueOf(queryJson), aggregations, this, bucketBudget, cache);
     }
 
     void collectMatches(AggregationPass pass, List<Segment> segments) {
@@ -73,24 +83,26 @@ final class NodeAggregations implements AggregationContext {
             List<Segment> segments,
             boolean complete,
             boolean exhaustive) {
-        List<Aggregation> globals = selectAggregations(search, true);
-        AggregationPass globalPass = matchPass;
-        if (!globals.isEmpty()) {
-            globalPass = new AggregationPass(MatchAllDocsQuery.INSTANCE, "", globals, this, cache);
-            collectMatches(globalPass, segments);
-        }
+        SingleBucketAggregation.PassExecutor executor = (queryJson, aggregations) -> {
+            AggregationPass pass = createPass(parser.parseQuery(queryJson), queryJson, aggregations);
+            collectMatches(pass, segments);
+            return pass;
+        };
         List<PartialAggregate> partials = new ArrayList<>();
         for (Aggregation aggregation : search.aggregations()) {
             partials.add(
-                    (aggregation.isGlobal() ? globalPass : matchPass).exportPartial(aggregation, complete, exhaustive));
+                    aggregation instanceof SingleBucketAggregation global && global.isGlobal()
+                            ? global.computeGlobalPartial(
+                                    segments.stream()
+                                            .mapToLong(segment ->
+                                                    segment.data().getReader().numDocs())
+                                            .sum(),
+                                    executor,
+                                    complete,
+                                    exhaustive)
+                            : matchPass.exportPartial(aggregation, complete, exhaustive));
         }
         return partials;
-    }
-
-    private static List<Aggregation> selectAggregations(SearchDefinition search, boolean global) {
-        return search.aggregations().stream()
-                .filter(aggregation -> aggregation.isGlobal() == global)
-                .toList();
     }
 
     private QueryPlans getPlans(Query query) {
@@ -106,11 +118,6 @@ final class NodeAggregations implements AggregationContext {
     public CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException {
         Matcher matcher = getPlans(query).getPlan(segment).openMatcher(DocRange.ofSegment(segment), 0, 0);
         return (docIds, count) -> matcher == null || count == 0 ? 0 : matcher.retainMatches(docIds, count);
-    }
-
-    @Override
-    public int getMaxBucketCount() {
-        return limits.maxCollectedBuckets();
     }
 
     @Override

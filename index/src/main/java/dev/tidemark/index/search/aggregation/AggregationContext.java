@@ -12,8 +12,6 @@ public interface AggregationContext {
     /** The filter also retains deleted documents that match. */
     CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException;
 
-    int getMaxBucketCount();
-
     /** Reports the memory of new buckets. May block. */
     void reserveBuckets(long bucketCount);
 

@@ -44,12 +44,13 @@ public final class AggregationPass {
             String queryJson,
             List<Aggregation> aggregations,
             AggregationContext context,
+            BucketBudget budget,
             AggregationCache cache) {
         this.aggregations = aggregations;
         this.query = query;
         this.cache = cache;
         keySources = new KeySources(context);
-        totals = new AggregatorTree(aggregations, keySources);
+        totals = new AggregatorTree(aggregations, keySources, budget);
         String aggregationsJson = aggregations.stream()
                 .map(aggregation -> aggregation.source)
                 .toList()
@@ -134,7 +135,7 @@ public final class AggregationPass {
             System.arraycopy(deletions, start, block, 0, length);
             int matchCount = filter.retainDocuments(block, length);
             if (matchCount > 0) {
-                deleted = deleted == null ? new AggregatorTree(aggregations, keySources) : deleted;
+                deleted = deleted == null ? totals.createEmptyCopy() : deleted;
                 deleted.collectBlock(segment, block, matchCount);
             }
         }
@@ -188,7 +189,7 @@ public final class AggregationPass {
                 long expectedMatchCount =
                         (long) blockLength * segment.getReader().maxDoc() / (block[blockLength - 1] + 1);
                 target = key != null && blockLength == block.length && expectedMatchCount >= MIN_CACHED_MATCH_COUNT
-                        ? new AggregatorTree(aggregations, keySources)
+                        ? totals.createEmptyCopy()
                         : totals;
             }
             target.collectBlock(segment, block, blockLength);

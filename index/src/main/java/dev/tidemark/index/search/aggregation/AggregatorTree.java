@@ -1,6 +1,5 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.index.search.SearchSettings;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,15 +12,22 @@ final class AggregatorTree {
 
     final KeySources keySources;
     final AggregationContext context;
+    private final List<Aggregation> aggregations;
     private final BucketBudget budget;
     private final List<Aggregator> aggregators = new ArrayList<>();
     private long docCount;
 
-    AggregatorTree(List<Aggregation> aggregations, KeySources keySources) {
+    AggregatorTree(List<Aggregation> aggregations, KeySources keySources, BucketBudget budget) {
+        this.aggregations = aggregations;
         this.keySources = keySources;
         context = keySources.context;
-        budget = new BucketBudget(SearchSettings.MAX_COLLECTED_BUCKETS.key(), context.getMaxBucketCount());
+        this.budget = budget;
         aggregations.forEach(aggregation -> aggregators.add(aggregation.createAggregator(this)));
+    }
+
+    /** Returns an empty tree with the same keys, whose buckets count against a limit of their own. */
+    AggregatorTree createEmptyCopy() {
+        return new AggregatorTree(aggregations, keySources, budget.createEmptyCopy());
     }
 
     long getDocCount() {

@@ -3,14 +3,18 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.core.ApiException;
 
 /** Counts the buckets of one search against a setting. Not thread-safe. */
-final class BucketBudget {
+public final class BucketBudget {
     private final String settingKey;
     private final int maxCount;
     private long count;
 
-    BucketBudget(String settingKey, int maxCount) {
+    public BucketBudget(String settingKey, int maxCount) {
         this.settingKey = settingKey;
         this.maxCount = maxCount;
+    }
+
+    BucketBudget createEmptyCopy() {
+        return new BucketBudget(settingKey, maxCount);
     }
 
     void addBuckets(long addedCount) {

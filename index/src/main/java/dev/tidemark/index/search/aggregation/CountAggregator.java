@@ -15,6 +15,9 @@ final class CountAggregator implements Aggregator {
     /** This many hashes take about the memory of a bucket. */
     private static final int HASHES_PER_BUCKET = 8;
 
+    private static final int RECENT_VALUE_BITS = 13;
+    private static final int RECENT_VALUE_COUNT = 1 << RECENT_VALUE_BITS;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final Long MISSING_ORDINAL = -1L;
 
     private final CountAggregation aggregation;
@@ -23,6 +26,8 @@ final class CountAggregator implements Aggregator {
     private final IntObjectHashMap<HashSample> samples = new IntObjectHashMap<>();
     private long[] counts = new long[0];
     private long hashCount;
+    private long valueCount;
+    private long[] recentValues = new long[0];
     private int @Nullable [] blockParents;
 
     // The state of the current segment.
@@ -68,6 +73,10 @@ final class CountAggregator implements Aggregator {
         if (termHashes != null) {
             termHashes.convertOrdinals(values.values, values.count);
         }
+        valueCount += values.count;
+        if (blockParents == null && valueCount > RECENT_VALUE_COUNT) {
+            removeRecentValues();
+        }
         for (int i = 0; i < values.count; i++) {
             int parent = blockParents == null ? 0 : blockParents[values.rows[i]];
             if (aggregation.sampleSize == 0) {
@@ -78,6 +87,25 @@ final class CountAggregator implements Aggregator {
                 tree.addBuckets(1);
             }
         }
+    }
+
+    /** Removes values that the sample of parent 0 has seen, without a branch on the result. Rows are not kept. */
+    private void removeRecentValues() {
+        if (recentValues.length == 0) {
+            recentValues = new long[RECENT_VALUE_COUNT];
+            // The value 0 belongs in element 0, and the value 1 does not.
+            recentValues[0] = 1;
+        }
+        int retainedCount = 0;
+        for (int i = 0; i < values.count; i++) {
+            long value = values.values[i];
+            int index = (int) ((value * HASH_MULTIPLIER) >>> (Long.SIZE - RECENT_VALUE_BITS));
+            long difference = recentValues[index] ^ value;
+            recentValues[index] = value;
+            values.values[retainedCount] = value;
+            retainedCount += (int) ((difference | -difference) >>> (Long.SIZE - 1));
+        }
+        values.count = retainedCount;
     }
 
     private HashSample getSample(int parent) {

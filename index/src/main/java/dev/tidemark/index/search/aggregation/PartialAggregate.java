@@ -24,6 +24,18 @@ public record PartialAggregate(
         long[] omittedDocCounts,
         long[] maxOmittedCounts,
         List<PartialAggregate> children) {
+    static PartialAggregate ofSingleBucket(long docCount, List<PartialAggregate> children) {
+        return new PartialAggregate(
+                new long[] {docCount},
+                new double[0],
+                new int[] {0, 1},
+                new long[1],
+                null,
+                new long[1],
+                new long[1],
+                children);
+    }
+
     static PartialAggregate ofMetric(long[] counts, double[] statistics) {
         long[] none = new long[0];
         return new PartialAggregate(counts, statistics, new int[0], none, null, none, none, List.of());

@@ -1,16 +1,24 @@
 package dev.tidemark.index.search.aggregation;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A {@code filter} or a {@code global} aggregation. Its one bucket has the key 0. */
-final class SingleBucketAggregation extends BucketAggregation {
-    /** Null for {@code global}, whose aggregator is given all documents instead of the matches. */
+public final class SingleBucketAggregation extends BucketAggregation {
+    /** Null for {@code global}, which has no aggregator. */
     private final @Nullable JsonNode filter;
+
+    /** Computes aggregations on an index node. */
+    public interface PassExecutor {
+        /** Returns the finished pass over the matches of {@code query}, or over all documents if that is null. */
+        AggregationPass executePass(@Nullable JsonNode query, List<Aggregation> aggregations);
+    }
 
     SingleBucketAggregation(String name, @Nullable JsonNode filter, List<Aggregation> children) {
         super(name, children);
@@ -27,13 +35,38 @@ final class SingleBucketAggregation extends BucketAggregation {
         return isGlobal() ? "global" : "filter";
     }
 
+    /**
+     * Computes a {@code global} aggregation over {@code docCount} documents. A {@code filter} directly below it runs as a
+     * query, instead of testing every document. See {@link Aggregator#exportPartial} for the flags.
+     */
+    public PartialAggregate computeGlobalPartial(
+            long docCount, PassExecutor executor, boolean complete, boolean exhaustive) {
+        List<Aggregation> unfiltered = children.stream()
+                .filter(child -> !(child instanceof SingleBucketAggregation))
+                .toList();
+        AggregationPass unfilteredPass = unfiltered.isEmpty() ? null : executor.executePass(null, unfiltered);
+        List<PartialAggregate> partials = new ArrayList<>();
+        for (Aggregation child : children) {
+            if (child instanceof SingleBucketAggregation filtered) {
+                AggregationPass pass = executor.executePass(filtered.filter, filtered.children);
+                partials.add(PartialAggregate.ofSingleBucket(
+                        pass.getMatchCount(),
+                        filtered.children.stream()
+                                .map(inner -> pass.exportPartial(inner, complete, exhaustive))
+                                .toList()));
+            } else {
+                partials.add(Objects.requireNonNull(unfilteredPass).exportPartial(child, complete, exhaustive));
+            }
+        }
+        return PartialAggregate.ofSingleBucket(docCount, partials);
+    }
+
     @Override
     KeySource createKeySource(KeySources sources) {
-        Query query = filter == null ? null : sources.parseFilter(filter);
+        Query query = sources.parseFilter(Objects.requireNonNull(filter));
         int[] buffer = RowFilter.createBuffer();
         return segment -> {
-            RowFilter rowFilter = new RowFilter(
-                    query == null ? (_, count) -> count : sources.context.openFilter(query, segment), buffer);
+            RowFilter rowFilter = new RowFilter(sources.context.openFilter(query, segment), buffer);
             // No one else writes the keys' values, so they stay 0.
             return (docIds, count, keys) -> keys.count = rowFilter.selectRows(docIds, count, keys.rows);
         };
