@@ -49,12 +49,11 @@ final class AnalysisGenerator {
     }
 
     String pickIndexAnalyzer() {
-        // For cross_fields, OpenSearch takes "standard" and an undefined "default" for two analyzers.
-        String standardName = analysis.path("analyzer").has("default") ? "standard" : "default";
+
         return random.nextBoolean(50)
                 ? "index" + random.nextInt(ANALYZER_COUNT)
                 : random.pickOne(
-                        standardName,
+                        "standard",
                         "default",
                         "english",
                         "simple",
@@ -89,12 +88,34 @@ final class AnalysisGenerator {
                             "stopwords",
                             random.maybe(60, createStopWords())));
         }
+        if (random.nextBoolean(10)) {
+            return createObject(
+                    "filter",
+                    "lowercase",
+                    "tokenizer",
+                    random.pickOne(
+                            "thai",
+                            defineComponent(
+                                    "tokenizer",
+                                    createObject(
+                                            "type",
+                                            random.pickOne("ngram", "edge_ngram"),
+                                            "min_gram",
+                                            2,
+                                            "max_gram",
+                                            3,
+                                            "token_chars",
+                                            random.maybe(70, List.of("letter", "digit"))))));
+        }
         // A synonym filter analyzes its rules with the preceding filters, which must keep one token per word.
         List<String> filters = random.createList(0, 2, this::pickNormalizingFilter);
         if (random.nextBoolean(searchOnly ? 75 : 30)) {
             filters.add(defineComponent("filter", createSynonymFilter(searchOnly)));
         }
         filters.addAll(random.createList(0, random.nextInt(4), this::createTokenFilter));
+        if (random.nextBoolean(35)) {
+            filters.add(createReshapingFilter());
+        }
         return createObject(
                 "type", random.maybe(50, "custom"),
                 "char_filter",
@@ -206,6 +227,54 @@ final class AnalysisGenerator {
                         createObject(
                                 "type", "stemmer", random.pickOne("language", "name"), random.pickElement(STEMMERS));
                 });
+    }
+
+    /** Returns a filter that splits, joins or rewrites tokens. */
+    private String createReshapingFilter() {
+        if (random.nextBoolean(40)) {
+            return random.pickOne(
+                    "unique",
+                    "snowball",
+                    "elision",
+                    "cjk_bigram",
+                    "cjk_width",
+                    "german_normalization",
+                    "decimal_digit",
+                    "apostrophe",
+                    "reverse");
+        }
+        return defineComponent(
+                "filter",
+                random.pickOne(
+                        createObject(
+                                "type",
+                                "ngram",
+                                "min_gram",
+                                3,
+                                "max_gram",
+                                4,
+                                "preserve_original",
+                                random.maybe(40, true)),
+                        createObject(
+                                "type",
+                                "shingle",
+                                "max_shingle_size",
+                                random.maybe(40, 3),
+                                "output_unigrams",
+                                random.maybe(40, false),
+                                "token_separator",
+                                random.maybe(30, "")),
+                        createObject(
+                                "type",
+                                "word_delimiter_graph",
+                                "catenate_all",
+                                random.maybe(40, true),
+                                "preserve_original",
+                                random.maybe(40, true),
+                                "split_on_numerics",
+                                random.maybe(30, false)),
+                        createObject("type", "pattern_replace", "pattern", "([aeiou])\\1", "replacement", "$1"),
+                        createObject("type", "unique", "only_on_same_position", true)));
     }
 
     private Object createStopWords() {

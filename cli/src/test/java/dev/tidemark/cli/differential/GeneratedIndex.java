@@ -117,7 +117,8 @@ final class GeneratedIndex {
         if (document.has("outer") && random.nextBoolean(10)) {
             document.setAll(createObject("outer", List.of(createObject(), document.get("outer"))));
         }
-        return document.put(MappingGenerator.UNIQUE_FIELD, rank);
+        return document.put(MappingGenerator.UNIQUE_FIELD, rank)
+                .put(MappingGenerator.GROUP_FIELD, Integer.numberOfTrailingZeros(rank));
     }
 
     /** OpenSearch loses the other points of an array that has a null or a malformed one. Without doc values, it takes an empty array of points for a value. */

@@ -4,6 +4,7 @@ import static dev.tidemark.cli.differential.RandomJson.createObject;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.rig.client.RestResponse;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -102,12 +103,39 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         if (difference.matches(".*: expected \".*-\\d+\\.\\d{1,3}(-.*)?\", got .*")) {
             return Optional.of("negative, fractional epoch_second");
         }
+        if (differsOnlyInRoundedTies(responses)) {
+            return Optional.of("order of blended scores that differ by rounding");
+        }
         for (GeneratedField field : index.listFields(field -> field.hasType("boolean") && !field.hasDocValues())) {
             if (responses.request().findValue(field.name()) != null && hasEqualMatches(responses.request())) {
                 return Optional.of("score of both values of a boolean without doc values");
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns whether each rank has the same score in both systems, and so has each document. */
+    private boolean differsOnlyInRoundedTies(ComparedResponses responses) {
+        ObjectNode search = responses.request();
+        Function<JsonNode, JsonNode> scores =
+                response -> createObject("scores", response.at("/hits/hits").findValues("_score"));
+        return search.path("query").toString().matches("(?s).*(fuzz|~1|cross_fields).*")
+                && responses.findDifference().orElseThrow().matches("(?s)\\.hits\\.hits\\[\\d+]\\._id:.*")
+                && (!search.has("sort") || search.at("/sort/0").has("_score"))
+                && ResponseComparison.findDifference(
+                                "", scores.apply(responses.expected()), scores.apply(responses.actual()))
+                        .isEmpty()
+                && searcher.apply(createObject(
+                                "query",
+                                search.get("query"),
+                                "sort",
+                                List.of(MappingGenerator.UNIQUE_FIELD),
+                                "track_scores",
+                                true,
+                                "size",
+                                2000))
+                        .findDifference()
+                        .isEmpty();
     }
 
     private boolean hasEqualMatches(ObjectNode search) {

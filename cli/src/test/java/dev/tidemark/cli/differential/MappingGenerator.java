@@ -11,6 +11,9 @@ final class MappingGenerator {
     /** Every document has a distinct value in this field, which makes a sort total. */
     static final String UNIQUE_FIELD = "rank";
 
+    /** Every document has one value in this field, which it shares with others. */
+    static final String GROUP_FIELD = "group";
+
     /** The key in a field's {@code meta} that makes its values include the limits of its type. */
     static final String EXTREME_VALUES = "extreme_values";
 
@@ -25,6 +28,7 @@ final class MappingGenerator {
         this.analysis = analysis;
         this.values = values;
         addField(UNIQUE_FIELD, createObject("type", "long"));
+        addField(GROUP_FIELD, createObject("type", "integer"));
         List<String> types = new ArrayList<>(
                 List.of("text", "text", "text", "keyword", "keyword", "float", "long", "date", "boolean", "geo_point"));
         types.addAll(random.createList(

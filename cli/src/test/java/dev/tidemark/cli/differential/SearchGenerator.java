@@ -20,6 +20,9 @@ final class SearchGenerator {
                 new BooleanQueryFeature(random),
                 new AggregationFeature(index, random),
                 new FilterAggregationFeature(random),
+                new RankingFeature(index, random),
+                new SearchBoxFeature(index, random),
+                new ResultPageFeature(index, random),
                 new HitOptionsFeature(index, random));
     }
 

@@ -4,6 +4,7 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.AnalysisChain.Filter;
 import java.io.Reader;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -191,8 +192,9 @@ final class AnalysisComponents {
                 yield new Filter<>(input -> new StopFilter(input, words));
             }
             case "stemmer" ->
-                new Filter<>(Languages.createStemmer(
-                        definition.getString("language", definition.getString("name", "porter"))));
+                new Filter<>(Languages.createStemmer(definition
+                        .getString("language", definition.getString("name", "porter"))
+                        .toLowerCase(Locale.ROOT)));
             case "porter_stem" -> new Filter<>(Languages.createStemmer("porter"));
             case "kstem" -> new Filter<>(Languages.createStemmer("kstem"));
             case "keyword_marker" -> {

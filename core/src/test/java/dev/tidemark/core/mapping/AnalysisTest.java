@@ -51,6 +51,7 @@ class AnalysisTest {
             'type': 'ngram', 'min_gram': 2, 'max_gram': 3 | abc | ab/abc/bc
             'type': 'shingle', 'token_separator': '' | a b | a/ab/b
             'type': 'unique' | a b a | a/b
+            'type': 'stemmer', 'language': 'English' | running | run
             'type': 'snowball', 'language': 'german' | häuser | haus
             'type': 'word_delimiter_graph', 'type_table': ['# => ALPHA'], 'protected_words': ['a-b'] | WiFi5 c# a-b | Wi/Fi/5/c#/a-b
             'type': 'pattern_replace', 'pattern': '([0-9]+)cm', 'replacement': '$1' | 30cm | 30

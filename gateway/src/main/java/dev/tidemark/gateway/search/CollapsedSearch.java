@@ -57,13 +57,17 @@ final class CollapsedSearch {
     }
 
     CompletableFuture<ObjectNode> executeSearch() {
-        int size = limitRoundSize(2 * (definition.from() + definition.size()));
+        int size = limitRoundSize(2 * getGroupCount());
         return searches.executeSearch(createRound(size))
                 .thenCompose(response -> collectGroups(response, size)
                         .thenCompose(page -> addInnerHits(page).thenApply(_ -> {
                             response.withObjectProperty("hits").putArray("hits").addAll(page);
                             return response;
                         })));
+    }
+
+    private int getGroupCount() {
+        return definition.size() == 0 ? 0 : definition.from() + definition.size();
     }
 
     private int limitRoundSize(int size) {
@@ -83,7 +87,7 @@ final class CollapsedSearch {
     }
 
     private CompletableFuture<List<ObjectNode>> collectGroups(ObjectNode response, int requestedSize) {
-        int groupCount = definition.from() + definition.size();
+        int groupCount = getGroupCount();
         JsonNode hits = response.at("/hits/hits");
         for (int i = 0; i < hits.size() && bestHits.size() < groupCount; i++) {
             bestHits.putIfAbsent(getKey(hits.get(i)), (ObjectNode) hits.get(i));

@@ -20,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -41,6 +43,28 @@ class ReadFailuresTest {
                             'aggs': {'s': {'stats': {'field': 'd', 'missing': 5}}}},
                       'b': {'histogram': {'field': 'n', 'interval': 1, 'offset': 0, 'extended_bounds': {'min': 0, 'max': 3}}},
                       'c': {'range': {'field': 'd', 'format': 'yyyy', 'ranges': [{'from': 1, 'to': '2030'}]}}}}""";
+
+    private static final String VALID_RESULT_PAGE = """
+            {'query': {'function_score': {
+                'query': {'dis_max': {'tie_breaker': 0.1, 'queries': [
+                    {'match': {'t': {'query': 'a b', 'fuzziness': 1, 'prefix_length': 0, 'max_expansions': 5}}},
+                    {'match_phrase_prefix': {'t': {'query': 'a b', 'slop': 1}}}, {'match_bool_prefix': {'t': 'a b'}},
+                    {'simple_query_string': {'query': 'a* | b~1', 'fields': ['t', 'k'], 'flags': 'ALL'}},
+                    {'boosting': {'positive': {'fuzzy': {'k': 'a'}}, 'negative_boost': 0.5,
+                                  'negative': {'geo_bounding_box': {'g': {'top_left': [0, 5], 'bottom': 0, 'right': 5}}}}}]}},
+                'functions': [{'gauss': {'d': {'origin': 'now', 'scale': '1d', 'offset': '1h', 'decay': 0.5}}, 'weight': 2},
+                              {'exp': {'g': {'origin': [2, 1], 'scale': '1km'}}}, {'linear': {'n': {'origin': 1, 'scale': 1}}},
+                              {'field_value_factor': {'field': 'n', 'factor': 2, 'missing': 1}}, {'random_score': {'seed': 1, 'field': 'k'}}],
+                'score_mode': 'sum', 'max_boost': 9}},
+             'min_score': 0, 'stored_fields': ['*'], 'docvalue_fields': ['g', {'field': 'd', 'format': 'yyyy'}],
+             'highlight': {'fields': {'*': {'fragment_size': 1, 'number_of_fragments': 2, 'no_match_size': 1}}},
+             'collapse': {'field': 'k', 'inner_hits': {'name': 'i', 'size': 1}},
+             'suggest': {'s': {'text': 'ab', 'term': {'field': 't', 'min_word_length': 1, 'prefix_length': 1}}},
+             'aggs': {'a': {'terms': {'field': 'k'}, 'aggs': {'h': {'top_hits': {'size': 1, 'sort': 'n'}}}},
+                      'b': {'date_histogram': {'field': 'd', 'fixed_interval': '1d', 'offset': '1h', 'time_zone': 'Europe/Berlin',
+                                               'extended_bounds': {'min': 0, 'max': 3}}},
+                      'c': {'date_range': {'field': 'd', 'ranges': [{'from': 1}]}},
+                      'd': {'cardinality': {'field': 'k', 'missing': 'a', 'precision_threshold': 1}}}}""";
 
     private SearchFixture fixture;
 
@@ -192,15 +216,16 @@ class ReadFailuresTest {
         assertThat(fixture.failedShards).isEmpty();
     }
 
-    @Test
-    void answersEveryMutatedSearchWithAResultOrAClientError() {
-        assertThat(fixture.executeSearch(VALID_SEARCH).at("/hits/hits").size()).isEqualTo(1);
+    @ParameterizedTest
+    @ValueSource(strings = {VALID_SEARCH, VALID_RESULT_PAGE})
+    void answersEveryMutatedSearchWithAResultOrAClientError(String validSearch) {
+        assertThat(fixture.executeSearch(validSearch).at("/hits/hits").size()).isEqualTo(1);
         JsonNode replacements = SearchFixture.parseJson("""
                 [null, true, -1, 0, 1e30, -1e300, 1e400, 2147483647, 99999999999999999999, '', 'a', '*', 'NaN', '_id', '_score', 't', 'k', 'n',
                  'd', 'g', 't^-1', '(', 'now+999999999y', '999999999999d', [], [[]], [null], ['a', 1], {}, {'a': {}}, {'n': 1}]""");
         Random random = new Random(1);
         for (int i = 0; i < 2500; i++) {
-            JsonNode search = SearchFixture.parseJson(VALID_SEARCH);
+            JsonNode search = SearchFixture.parseJson(validSearch);
             List<JsonNode> containers = new ArrayList<>();
             collectContainers(search, containers);
             JsonNode container = containers.get(random.nextInt(containers.size()));

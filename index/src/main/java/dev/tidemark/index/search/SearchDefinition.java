@@ -124,6 +124,9 @@ public record SearchDefinition(
         boolean storesSource = reader.findNode("stored_fields") == null || storedFields.contains("_source");
         SourceFilter source = SourceFilter.parseFilter(
                 reader, storesSource ? SourceFilter.ALL : new SourceFilter(false, List.of(), List.of()));
+        if (!source.enabled() && storedFields.contains("_source")) {
+            source = SourceFilter.ALL;
+        }
         boolean none = storedFields.contains("_none_");
         if (none && (source.enabled() || storedFields.size() > 1)) {
             throw new IllegalArgumentException("[stored_fields] of [_none_] excludes other fields and [_source]");

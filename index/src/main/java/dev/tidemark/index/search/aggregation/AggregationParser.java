@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.DateFormat;
 import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.GeoPointMapping;
 import dev.tidemark.core.mapping.KeywordMapping;
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
@@ -133,6 +134,9 @@ public final class AggregationParser {
                     true,
                     missing == null ? null : CountAggregation.hashTerm(new BytesRef(missing)),
                     sampleSize);
+        }
+        if (field instanceof GeoPointMapping && field.hasDocValues()) {
+            return new CountAggregation(name, field.getName(), false, null, sampleSize);
         }
         NumericValues values = parseNumericValues(parameters);
         return new CountAggregation(name, values.fieldName(), false, values.missingValue(), sampleSize);

@@ -50,7 +50,7 @@ record Fuzziness(int oneEditLength, int twoEditLength, int prefixLength, int max
 
     Query createQuery(Term term, QueryBudget budget) {
         int length = UnicodeUtil.codePointCount(term.bytes());
-        if (length < oneEditLength) {
+        if (length == 0 || length < oneEditLength) {
             return new TermQuery(term);
         }
         checkTerm(term, budget);

@@ -155,6 +155,12 @@ public final class TermSuggester {
     }
 
     private void writeSimilarTerms(LiveSearcher searcher, Term term, JsonGenerator generator) throws IOException {
+        int ownFrequency = searcher.count(new TermQuery(term));
+        if (ownFrequency > 0 && mode.equals("missing")) {
+            // The word gets no suggestion, whatever the other shards hold.
+            writeCandidate(term, 1, ownFrequency, generator);
+            return;
+        }
         int remainingCount = 1 + size * CANDIDATES_PER_OPTION;
         for (TermExpansions.SimilarTerm similar :
                 TermExpansions.listSimilarTerms(searcher, term, maxEdits, prefixLength, true)) {
@@ -163,15 +169,19 @@ public final class TermSuggester {
             }
             int frequency = isPlausible(term.text(), similar) ? searcher.count(new TermQuery(similar.term())) : 0;
             if (frequency > 0) {
-                generator
-                        .writeStartArray()
-                        .writeString(similar.term().text())
-                        .writeNumber(similar.similarity())
-                        .writeNumber(frequency)
-                        .writeEndArray();
+                writeCandidate(similar.term(), similar.similarity(), frequency, generator);
                 remainingCount--;
             }
         }
+    }
+
+    private static void writeCandidate(Term term, float similarity, int frequency, JsonGenerator generator) {
+        generator
+                .writeStartArray()
+                .writeString(term.text())
+                .writeNumber(similarity)
+                .writeNumber(frequency)
+                .writeEndArray();
     }
 
     /** As in Lucene's spell checker, a term that is two edits away must have the same first character. */

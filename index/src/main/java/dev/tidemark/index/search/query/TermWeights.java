@@ -22,11 +22,12 @@ record TermWeights(Term term, float boost, long documentFrequency, CollectionSta
     }
 
     Query createQuery(long blendedFrequency) {
-        double ratio = computeIdf(Math.min(blendedFrequency, field.docCount())) / computeIdf(documentFrequency);
-        return QueryParser.applyBoost(new TermQuery(term), (float) (boost * ratio));
+        // Rounding the product first makes terms with the same blended weight tie, wherever a float permits it.
+        float weight = boost * computeIdf(Math.min(blendedFrequency, field.docCount()));
+        return QueryParser.applyBoost(new TermQuery(term), weight / computeIdf(documentFrequency));
     }
 
-    private double computeIdf(long frequency) {
-        return Math.log(1 + (field.docCount() - frequency + 0.5) / (frequency + 0.5));
+    private float computeIdf(long frequency) {
+        return (float) Math.log(1 + (field.docCount() - frequency + 0.5) / (frequency + 0.5));
     }
 }
