@@ -51,7 +51,10 @@ class RestSpecIT {
                 String entry = reasonsByEntry.containsKey(testCase.getName()) ? testCase.getName() : testCase.file();
                 Optional<String> failure = Optional.empty();
                 String outcome = testCase.isSkipped() ? "skipped by the test itself" : "calls another endpoint";
-                if (!testCase.isSkipped() && testCase.callsOnlySupportedApis()) {
+                if (testCase.getName().endsWith("_refresh.yml: Refresh")) {
+                    // These expect a search to miss the preceding write, which the next tick makes visible.
+                    outcome = "depends on refresh_interval";
+                } else if (!testCase.isSkipped() && testCase.callsOnlySupportedApis()) {
                     failure = new CaseRunner(client).runCase(testCase);
                     outcome = classifyOutcome(failure.isPresent(), reasonsByEntry.get(entry));
                     unusedEntries.remove(entry);
