@@ -15,6 +15,9 @@ public final class PostingList {
     /** Where one list is this much denser than the other, searching in it is cheaper than reading all of it. */
     private static final int SEARCH_DENSITY_RATIO = 16;
 
+    /** Each use of the {@link ImpactTable} mispredicts branches, which costs as much as this many binary searches. */
+    private static final int MAX_SEARCHES_PER_TABLE = 4;
+
     private static final int FIRST_STEP = 8;
 
     private final CachedPostings field;
@@ -179,7 +182,8 @@ public final class PostingList {
             readImpactsByRank(docIds, count, impacts);
             return true;
         }
-        if (getDocFreq() > SEARCH_DENSITY_RATIO * count && count <= SEARCH_DENSITY_RATIO) {
+        if (count <= MAX_SEARCHES_PER_TABLE * (2 + (docIds[count - 1] - docIds[0]) / ImpactTable.SIZE)
+                && count <= 2 * getDocFreq()) {
             searchPostings(start, end, docIds, count, impacts);
             return true;
         }

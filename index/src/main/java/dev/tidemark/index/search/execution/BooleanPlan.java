@@ -43,7 +43,7 @@ final class BooleanPlan extends Plan {
     }
 
     @Override
-    public int getMinMatchCount() {
+    public int getMinMatchCount() throws IOException {
         return required.size() == 1 && prohibited == null ? required.getFirst().getMinMatchCount() : 0;
     }
 

@@ -35,7 +35,7 @@ final class DisjunctionPlan extends Plan {
     }
 
     @Override
-    public int getMinMatchCount() {
+    public int getMinMatchCount() throws IOException {
         int count = 0;
         for (Plan clause : clauses) {
             count = Math.max(count, clause.getMinMatchCount());

@@ -40,7 +40,7 @@ final class FunctionPlan extends Plan {
     }
 
     @Override
-    public int getMinMatchCount() {
+    public int getMinMatchCount() throws IOException {
         return formula.hasMinScore() ? 0 : query.getMinMatchCount();
     }
 

@@ -100,7 +100,7 @@ public abstract class Plan {
     }
 
     /** Returns a lower bound of the live matches in the shard, from the statistics that scoring has needed. */
-    public int getMinMatchCount() {
+    public int getMinMatchCount() throws IOException {
         return 0;
     }
 

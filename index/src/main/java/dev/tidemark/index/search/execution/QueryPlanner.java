@@ -29,6 +29,7 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.jspecify.annotations.Nullable;
 
@@ -120,22 +121,25 @@ public final class QueryPlanner {
 
     /** If {@code terms} are scored, each has the sum of all their weights. */
     private List<Plan> compileTerms(List<Term> terms, Scoring scoring) throws IOException {
-        double idfSum = 0;
-        for (int i = 0; i < terms.size() && scoring.needed(); i++) {
-            idfSum += searcher.computeIdf(terms.get(i));
-        }
+        IOSupplier<Float> weight = () -> {
+            double idfSum = 0;
+            for (Term term : terms) {
+                idfSum += searcher.computeIdf(term);
+            }
+            return scoring.boost() * (float) idfSum;
+        };
         List<Plan> plans = new ArrayList<>(terms.size());
         for (Term term : terms) {
-            plans.add(
-                    scoring.needed()
-                            ? createScoredTerm(term, scoring.boost() * (float) idfSum)
-                            : new TermPlan(searcher.findTerm(term)));
+            plans.add(scoring.needed() ? createScoredTerm(term, weight) : new TermPlan(searcher.findTerm(term), null));
         }
         return plans;
     }
 
-    private TermPlan createScoredTerm(Term term, float weight) throws IOException {
-        return new TermPlan(searcher.findTerm(term), checkWeight(weight), searcher.getNormalization(term.field()));
+    private TermPlan createScoredTerm(Term term, IOSupplier<Float> weight) throws IOException {
+        return new TermPlan(searcher.findTerm(term), () -> {
+            searcher.checkDeadline();
+            return new TermPlan.TermWeight(checkWeight(weight.get()), searcher.getNormalization(term.field()));
+        });
     }
 
     private static float checkWeight(float weight) {
@@ -153,11 +157,12 @@ public final class QueryPlanner {
         for (Term term : query.getTerms()) {
             lowestIdf = Math.min(lowestIdf, searcher.computeIdf(term));
         }
+        float weight = scoring.boost() * lowestIdf;
         List<TermPlan> terms = new ArrayList<>();
         for (Term term : query.getTerms()) {
-            terms.add(createScoredTerm(term, scoring.boost() * lowestIdf));
+            terms.add(createScoredTerm(term, () -> weight));
         }
-        return new SynonymPlan(terms, scoring.boost() * lowestIdf);
+        return new SynonymPlan(terms, weight);
     }
 
     private static boolean hasNoBoosts(SynonymQuery query) {

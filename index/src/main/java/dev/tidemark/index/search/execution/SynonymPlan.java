@@ -27,7 +27,7 @@ final class SynonymPlan extends Plan {
     }
 
     @Override
-    public int getMinMatchCount() {
+    public int getMinMatchCount() throws IOException {
         return union.getMinMatchCount();
     }
 

@@ -9,35 +9,30 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A term. A segment without a cached copy of the field reads Lucene's postings. */
 final class TermPlan extends Plan {
     private final ShardTerm term;
-    private final float weight;
-    private final @Nullable LengthNormalization normalization;
-    private final int minMatchCount;
+    private final @Nullable IOSupplier<TermWeight> weightFactory;
+
+    /** Computed on first use, since it needs the term's live documents counted, and many shards have no match. */
+    private @Nullable TermWeight weight;
+
+    /** {@code value} is the boost times the inverse document frequency. */
+    record TermWeight(float value, LengthNormalization normalization) {}
 
     /** Reads, for each document of a batch, the term's frequency above the norm byte; 0 without the term. */
     interface ImpactReader {
         void readImpacts(int[] docIds, int count, int[] impacts) throws IOException;
     }
 
-    /** Creates a plan that is not scored. */
-    TermPlan(ShardTerm term) {
-        super(0);
+    /** {@code weightFactory} is null if the term is not scored. */
+    TermPlan(ShardTerm term, @Nullable IOSupplier<TermWeight> weightFactory) {
+        super(weightFactory == null ? 0 : Float.NaN);
         this.term = term;
-        weight = 0;
-        normalization = null;
-        minMatchCount = 0;
-    }
-
-    TermPlan(ShardTerm term, float weight, LengthNormalization normalization) throws IOException {
-        super(Float.NaN);
-        this.term = term;
-        this.weight = weight;
-        this.normalization = normalization;
-        minMatchCount = term.countLiveDocuments();
+        this.weightFactory = weightFactory;
     }
 
     @Override
@@ -51,8 +46,8 @@ final class TermPlan extends Plan {
     }
 
     @Override
-    public int getMinMatchCount() {
-        return minMatchCount;
+    public int getMinMatchCount() throws IOException {
+        return weightFactory == null ? 0 : term.countLiveDocuments();
     }
 
     @Override
@@ -64,7 +59,10 @@ final class TermPlan extends Plan {
             return new TermMatcher(
                     workspace,
                     postings,
-                    minScore > 0 ? postings.findMinImpact(getNormalization(), weight, minScore) : 0);
+                    minScore > 0
+                            ? postings.findMinImpact(
+                                    getWeight().normalization(), getWeight().value(), minScore)
+                            : 0);
         }
         int docFreq = term.getDocFreq(segment);
         return docFreq == 0
@@ -76,9 +74,10 @@ final class TermPlan extends Plan {
     float computeMaxScore(DocRange range) throws IOException {
         PostingList postings = term.findCachedList(range.segment());
         if (postings != null) {
-            return LengthNormalization.computeScore(weight, postings.getMaxFactor(getNormalization()));
+            return LengthNormalization.computeScore(
+                    getWeight().value(), postings.getMaxFactor(getWeight().normalization()));
         }
-        return term.getDocFreq(range.segment()) == 0 ? 0 : weight;
+        return term.getDocFreq(range.segment()) == 0 ? 0 : getWeight().value();
     }
 
     @Override
@@ -89,14 +88,14 @@ final class TermPlan extends Plan {
             ImpactReader impacts = openImpacts(segment);
             return impacts == null ? null : createImpactScorer(impacts);
         }
-        float[] factors = postings.getFactors(getNormalization());
+        float[] factors = postings.getFactors(getWeight().normalization());
         return (docIds, count, _, scores) -> {
             int[] impactNumbers = workspace.ints.acquireElement();
             if (postings.readImpacts(docIds, count, workspace.impactTable, impactNumbers)) {
                 for (int i = 0; i < count; i++) {
                     scores[i] = factors[impactNumbers[i]];
                 }
-                convertFactors(weight, scores, count);
+                convertFactors(getWeight().value(), scores, count);
             } else {
                 Arrays.fill(scores, 0, count, 0);
             }
@@ -105,15 +104,15 @@ final class TermPlan extends Plan {
     }
 
     /** Scores the frequencies of {@code reader} with this plan's weight. */
-    BatchScorer createImpactScorer(ImpactReader reader) {
-        LengthNormalization lengths = getNormalization();
+    BatchScorer createImpactScorer(ImpactReader reader) throws IOException {
+        LengthNormalization lengths = getWeight().normalization();
         return (docIds, count, _, scores) -> {
             int[] impacts = workspace.ints.acquireElement();
             reader.readImpacts(docIds, count, impacts);
             for (int i = 0; i < count; i++) {
                 scores[i] = lengths.computeFactor(impacts[i] >>> Byte.SIZE, impacts[i]);
             }
-            convertFactors(weight, scores, count);
+            convertFactors(getWeight().value(), scores, count);
             workspace.ints.releaseElement();
         };
     }
@@ -140,8 +139,11 @@ final class TermPlan extends Plan {
         }
     }
 
-    private LengthNormalization getNormalization() {
-        return Objects.requireNonNull(normalization);
+    private TermWeight getWeight() throws IOException {
+        if (weight == null) {
+            weight = Objects.requireNonNull(weightFactory).get();
+        }
+        return weight;
     }
 
     private final class LuceneImpactReader implements ImpactReader {
