@@ -13,6 +13,7 @@ import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.transport.Address;
+import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,11 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RelayChannelClient.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration SELECT_INTERVAL = Duration.ofMillis(50);
     private static final long MIN_WINDOW_BYTES = 256 << 10;
     private static final long MAX_WINDOW_BYTES = 16 << 20;
-    private static final long GAP_DELAY_NANOS = Duration.ofMillis(400).toNanos();
 
     /** A backfill costs far more than waiting this long for a relay that restarts or lags, and may get the position. */
     private static final long RESTART_GRACE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -59,7 +58,9 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
         assignment = RelayAssignment.assignRelays(context.getTopology(), context.node());
         timers = List.of(
                 context.loop()
-                        .schedulePeriodically(POLL_INTERVAL, () -> subscriber.pollSources(listRelays(), Role.RELAY, 0)),
+                        .schedulePeriodically(
+                                LivenessTimeouts.POLL_INTERVAL,
+                                () -> subscriber.pollSources(listRelays(), Role.RELAY, 0)),
                 context.loop().schedulePeriodically(SELECT_INTERVAL, this::updateSubscriptions));
     }
 
@@ -178,7 +179,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
             if (!candidates.isEmpty() || longest.isEmpty()) {
                 gaplessNanos = nowNanos;
             }
-            atGap = nowNanos - gaplessNanos > context.loop().scaleTimeout(GAP_DELAY_NANOS);
+            atGap = nowNanos - gaplessNanos > context.loop().scaleTimeout(LivenessTimeouts.SHARD_GAP_DELAY.toNanos());
             if (!candidates.isEmpty()) {
                 subscribeToBest(candidates, nowNanos);
             } else if (nowNanos - gaplessNanos
@@ -186,7 +187,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
                                     || compatible.stream()
                                             .anyMatch(relay -> relay.status().canServe(seqNo))
                             ? RESTART_GRACE_NANOS
-                            : context.loop().scaleTimeout(GAP_DELAY_NANOS))) {
+                            : context.loop().scaleTimeout(LivenessTimeouts.SHARD_GAP_DELAY.toNanos()))) {
                 longest.ifPresent(relay -> restartAfterGap(relay.address()));
             }
         }
@@ -210,7 +211,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
             return listRelays().stream()
                     .filter(node -> liveRelays.stream()
                             .noneMatch(relay -> relay.address().node().equals(node)))
-                    .anyMatch(node -> subscriber.getSilenceNanos(node, Role.RELAY) < RESTART_GRACE_NANOS);
+                    .anyMatch(node -> subscriber.getStatusAgeNanos(node, Role.RELAY) < RESTART_GRACE_NANOS);
         }
 
         private void subscribeToBest(List<Source> candidates, long nowNanos) {

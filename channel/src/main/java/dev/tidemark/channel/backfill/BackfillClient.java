@@ -81,7 +81,7 @@ public final class BackfillClient {
         return WatchedCall.watchNode(
                 context,
                 relay,
-                BackfillForwarder.MAX_SILENCE,
+                BackfillForwarder.HEARTBEAT_TIMEOUT,
                 context.endpoint().call(new Address(relay, Role.RELAY), Lane.BULK, request, TIMEOUT));
     }
 }

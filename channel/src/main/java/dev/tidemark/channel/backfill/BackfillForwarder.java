@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class BackfillForwarder implements AutoCloseable {
     static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
-    static final Duration MAX_SILENCE = Duration.ofSeconds(1);
+    static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
     private static final Logger LOG = LoggerFactory.getLogger(BackfillForwarder.class);
     private static final Duration CONTROL_INTERVAL = Duration.ofMillis(100);
     private static final Duration PACING_INTERVAL = Duration.ofMillis(4);
@@ -197,7 +197,7 @@ public final class BackfillForwarder implements AutoCloseable {
         Address source = selectSource();
         CompletableFuture<TimedChunk> call =
                 context.endpoint().call(source, Lane.BULK, pending.request(), CALL_TIMEOUT);
-        WatchedCall.watchNode(context, source.node(), MAX_SILENCE, call)
+        WatchedCall.watchNode(context, source.node(), HEARTBEAT_TIMEOUT, call)
                 .whenComplete((response, failure) -> context.loop().execute(() -> {
                     inFlightBytes -= expectedBytes;
                     inFlightCount--;

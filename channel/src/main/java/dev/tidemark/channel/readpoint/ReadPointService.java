@@ -22,6 +22,7 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
@@ -45,7 +46,6 @@ public final class ReadPointService implements RelayObserver {
     private static final Duration EXCHANGE_INTERVAL = Duration.ofMillis(50);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
     private static final Duration LEAF_PROBE_INTERVAL = Duration.ofMillis(500);
-    private static final Duration REPORT_INTERVAL = Duration.ofMillis(200);
     private static final Duration HOME_TIMEOUT = Duration.ofSeconds(3);
 
     /** A proposal reads every node's report, so one per report would cost the square of the node count. */
@@ -200,7 +200,7 @@ public final class ReadPointService implements RelayObserver {
             proposeCandidate();
         });
         loop.schedulePeriodically(PROBE_INTERVAL, this::probeHome);
-        loop.schedulePeriodically(REPORT_INTERVAL, this::reportRegion);
+        loop.schedulePeriodically(LivenessTimeouts.REGION_REPORT_INTERVAL, this::reportRegion);
         Gauge.builder(
                         "tidemark.region.watermark",
                         () -> exchangeClient.getLastPoint().tick().seqNo())

@@ -12,6 +12,7 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.HashMap;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports an index node's replicas to the voting relays, and turns their replies into views. Thread-safe. */
 public final class RelayRegionLink implements RegionLink {
-    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
     /** A status lists every replica, so the index nodes of a region together poll at most 200 times a second. */
@@ -74,7 +74,7 @@ public final class RelayRegionLink implements RegionLink {
     public static RelayRegionLink start(
             RoleContext context, Disk disk, Executor diskExecutor, Consumer<View> listener) {
         RelayRegionLink link = new RelayRegionLink(context, disk, diskExecutor, listener);
-        context.loop().schedulePeriodically(HEARTBEAT_INTERVAL, link::sendReport);
+        context.loop().schedulePeriodically(LivenessTimeouts.POLL_INTERVAL, link::sendReport);
         new RegionStatusPoller(context, NODES_PER_POLL_INTERVAL, status -> {
                     link.regionStatus = status;
                     link.deliverView();
@@ -102,7 +102,8 @@ public final class RelayRegionLink implements RegionLink {
     private void scheduleReport() {
         if (!reportScheduled) {
             reportScheduled = true;
-            long gapNanos = Math.min(replicas.size() * REPORT_GAP_PER_REPLICA.toNanos(), HEARTBEAT_INTERVAL.toNanos());
+            long gapNanos = Math.min(
+                    replicas.size() * REPORT_GAP_PER_REPLICA.toNanos(), LivenessTimeouts.POLL_INTERVAL.toNanos());
             long nowNanos = context.loop().getNanoTime();
             long delayNanos = Math.max(0, lastChangeReportNanos + gapNanos - nowNanos);
             lastChangeReportNanos = nowNanos + delayNanos;
@@ -129,8 +130,9 @@ public final class RelayRegionLink implements RegionLink {
         long nowNanos = context.loop().getNanoTime();
         for (String relay :
                 context.getTopology().listVotingRelays(context.node().region())) {
-            long silenceNanos = nowNanos - replyNanosByRelay.computeIfAbsent(relay, _ -> nowNanos);
-            boolean connected = silenceNanos < context.loop().scaleTimeout(ReplicaTable.LIVENESS_TIMEOUT.toNanos());
+            long replyAgeNanos = nowNanos - replyNanosByRelay.computeIfAbsent(relay, _ -> nowNanos);
+            boolean connected =
+                    replyAgeNanos < context.loop().scaleTimeout(LivenessTimeouts.INDEX_NODE_TIMEOUT.toNanos());
             ReplicaReport report = new ReplicaReport(processId, sequence, connected, served.getPosition(), statuses);
             context.endpoint()
                     .call(new Address(relay, Role.RELAY), Lane.CONTROL, report, REPORT_TIMEOUT)

@@ -3,6 +3,7 @@ package dev.tidemark.channel.readpoint;
 import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.LivenessTimeouts;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -14,8 +15,6 @@ import java.util.stream.Stream;
 
 /** The latest report of each index node of a region. Confined to the loop. */
 final class ReplicaTable {
-    /** An index node that has not reported for this long is not live. */
-    static final Duration LIVENESS_TIMEOUT = Duration.ofMillis(700);
 
     /** A replica that lacks a tick which another replica of its shard has held for this long is behind. */
     static final Duration MAX_REPLICA_DELAY = Duration.ofMillis(200);
@@ -108,7 +107,7 @@ final class ReplicaTable {
     }
 
     private long getLivenessTimeoutNanos() {
-        return loop.scaleTimeout(LIVENESS_TIMEOUT.toNanos());
+        return loop.scaleTimeout(LivenessTimeouts.INDEX_NODE_TIMEOUT.toNanos());
     }
 
     int getNodeCount() {

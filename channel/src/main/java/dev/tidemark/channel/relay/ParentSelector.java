@@ -11,6 +11,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.transport.Address;
+import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,15 +27,17 @@ import org.jspecify.annotations.Nullable;
  * and a disagreement costs only a second WAN copy or a short delay. Confined to the event loop.
  */
 final class ParentSelector {
-    private static final long WARM_UP_NANOS = Duration.ofMillis(600).toNanos();
-    private static final long TAKEOVER_DELAY_NANOS = Duration.ofMillis(300).toNanos();
-    private static final long DETOUR_POLL_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
-
-    /** Longer than an election, during which no other region has a better source. */
-    private static final long LEADER_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
-
-    /** The peers have taken over from a relay whose process has stood still for this long. */
-    private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+    /** Whether this relay may pull its region's WAN copy. A pause leads from any state to the first. */
+    private enum State {
+        /** It has just started or resumed, and may not know yet that it is behind its peers. It selects no parent. */
+        WARMING_UP,
+        /** Its access is {@link Access#NONE}. Any better access leads to the next state. */
+        INELIGIBLE,
+        /** Its access has just improved. A link heals for all relays at once, so it leaves the copy to earlier voters. */
+        AWAITING_PEERS,
+        /** It pulls the copy unless a peer has priority. Better access leads to the previous state, and none to the second. */
+        ELIGIBLE
+    }
 
     /** The source to use; if {@code gap}, it does not hold the next record, and no other reachable source does. */
     record Selection(Source source, boolean gap) {}
@@ -55,8 +58,8 @@ final class ParentSelector {
     private List<Source> upstreams = List.of();
 
     private Access access = Access.NONE;
-    private long accessGainedNanos;
-    private long warmUpStartNanos;
+    private State state = State.WARMING_UP;
+    private long stateStartNanos;
     private long selectionNanos;
     private long leaderSeenNanos;
     private boolean historyMismatch;
@@ -70,9 +73,9 @@ final class ParentSelector {
         this.subscriber = subscriber;
         this.self = context.node().name();
         prefersFollowers = context.settings().get(ChannelSettings.PREFER_FOLLOWERS);
-        warmUpStartNanos = context.loop().getNanoTime();
-        selectionNanos = warmUpStartNanos;
-        leaderSeenNanos = warmUpStartNanos;
+        stateStartNanos = context.loop().getNanoTime();
+        selectionNanos = stateStartNanos;
+        leaderSeenNanos = stateStartNanos;
     }
 
     Access getAccess() {
@@ -89,7 +92,7 @@ final class ParentSelector {
         return prefersFollowers
                 && upstreams.stream()
                         .anyMatch(source -> source.address().role() == Role.LOG
-                                && source.status().upstream().leader());
+                                && source.status().upstream().reachesLeader());
     }
 
     /** Returns the reachable sources that share this relay's history, nearest first. */
@@ -101,7 +104,7 @@ final class ParentSelector {
         subscriber.pollSources(listPeerNodes(), Role.RELAY, log.getHeadSeqNo());
         if (isVoting()) {
             subscriber.pollSources(context.getTopology().listLogNodes(), Role.LOG, log.getHeadSeqNo());
-            if (isLeaderSilent() || upstreams.stream().noneMatch(this::isHealthyLogNode)) {
+            if (isLeaderMissing() || upstreams.stream().noneMatch(this::isHealthyLogNode)) {
                 subscriber.pollSources(listRemoteRelays(), Role.RELAY, log.getHeadSeqNo());
             }
         }
@@ -109,9 +112,9 @@ final class ParentSelector {
 
     /** Returns the best source now, given the present {@code parent}, or empty if none has anything to offer. */
     Optional<Selection> selectParent(@Nullable Address parent, boolean logWritable) {
-        boolean warmingUp = updateWarmUp();
+        detectPause();
         refreshSources(parent);
-        if (warmingUp) {
+        if (state == State.WARMING_UP && !hasElapsed(stateStartNanos, LivenessTimeouts.RELAY_WARM_UP)) {
             return Optional.empty();
         }
         long headSeqNo = log.getHeadSeqNo();
@@ -143,20 +146,26 @@ final class ParentSelector {
                 .or(() -> fallbacks.stream().findFirst().map(source -> new Selection(source, true)));
     }
 
-    /** Returns whether the relay has only just started or resumed, and may not know yet that it is behind its peers. */
-    private boolean updateWarmUp() {
-        long nowNanos = context.loop().getNanoTime();
-        if (nowNanos - selectionNanos > context.loop().scaleTimeout(MAX_PAUSE_NANOS)) {
-            warmUpStartNanos = nowNanos;
-            leaderSeenNanos = nowNanos;
+    private void detectPause() {
+        if (hasElapsed(selectionNanos, LivenessTimeouts.MAX_RELAY_PAUSE)) {
+            enterState(State.WARMING_UP);
+            leaderSeenNanos = stateStartNanos;
             access = Access.NONE;
         }
-        selectionNanos = nowNanos;
-        return nowNanos - warmUpStartNanos < context.loop().scaleTimeout(WARM_UP_NANOS);
+        selectionNanos = context.loop().getNanoTime();
     }
 
-    private boolean isLeaderSilent() {
-        return context.loop().getNanoTime() - leaderSeenNanos > context.loop().scaleTimeout(LEADER_SILENCE_NANOS);
+    private void enterState(State next) {
+        state = next;
+        stateStartNanos = context.loop().getNanoTime();
+    }
+
+    private boolean hasElapsed(long startNanos, Duration timeout) {
+        return context.loop().getNanoTime() - startNanos >= context.loop().scaleTimeout(timeout.toNanos());
+    }
+
+    private boolean isLeaderMissing() {
+        return hasElapsed(leaderSeenNanos, LivenessTimeouts.LEADER_TIMEOUT);
     }
 
     private void updateAccess(boolean logWritable) {
@@ -166,8 +175,12 @@ final class ParentSelector {
         } else {
             access = upstreams.getFirst().address().role() == Role.LOG ? Access.DIRECT : Access.THROUGH_REGION;
         }
-        if (access.compareTo(previous) < 0) {
-            accessGainedNanos = context.loop().getNanoTime();
+        if (access == Access.NONE) {
+            enterState(State.INELIGIBLE);
+        } else if (access.compareTo(previous) < 0) {
+            enterState(State.AWAITING_PEERS);
+        } else if (state == State.AWAITING_PEERS && hasElapsed(stateStartNanos, LivenessTimeouts.TAKEOVER_DELAY)) {
+            enterState(State.ELIGIBLE);
         }
     }
 
@@ -178,16 +191,14 @@ final class ParentSelector {
                 .filter(peer -> peer.status().upstream().access() != Access.NONE)
                 .sorted(Comparator.comparing(
                                 (Source peer) -> peer.status().upstream().access())
-                        .thenComparing(peer -> !peer.status().upstream().leader()))
+                        .thenComparing(peer -> !peer.status().upstream().pullsWanCopy()))
                 .toList();
         // Also if that parent has become useless: the peers may still see this relay as pulling, and would wait for it.
         boolean pulling = parent != null && (parent.role() == Role.LOG || !context.isInRegion(parent.node()));
-        // A link heals for all relays at once. Without this delay each would pull until it had heard from the first.
         boolean awaitsStatus = !pulling
-                && context.loop().getNanoTime() - accessGainedNanos
-                        < context.loop().scaleTimeout(TAKEOVER_DELAY_NANOS)
+                && state == State.AWAITING_PEERS
                 && currentPeers.stream()
-                        .anyMatch(peer -> peer.status().upstream().leader()
+                        .anyMatch(peer -> peer.status().upstream().pullsWanCopy()
                                 || voters.indexOf(peer.address().node()) < voters.indexOf(self));
         if (access != Access.NONE && !awaitsStatus) {
             if (eligible.isEmpty()) {
@@ -195,21 +206,21 @@ final class ParentSelector {
             }
             Source best = eligible.getFirst();
             int order = access.compareTo(best.status().upstream().access());
-            boolean peerPulls = best.status().upstream().leader();
+            boolean peerPulls = best.status().upstream().pullsWanCopy();
             // Every handover risks a delay, so a relay that returns leaves the WAN copy with the peer that pulls it.
-            boolean outranksPeers = order < 0
+            boolean hasPriority = order < 0
                     || (order == 0
                             && (pulling || !peerPulls)
                             && voters.indexOf(self)
                                     < voters.indexOf(best.address().node()));
             // The WAN copy is handed over only once the successor receives its own.
-            if (outranksPeers || (pulling && !peerPulls)) {
+            if (hasPriority || (pulling && !peerPulls)) {
                 return upstreams;
             }
         }
         return eligible.stream()
                 .filter(peer -> !peer.status().upstream().path().contains(self))
-                .sorted(Comparator.comparing(peer -> !peer.status().upstream().leader()))
+                .sorted(Comparator.comparing(peer -> !peer.status().upstream().pullsWanCopy()))
                 .toList();
     }
 
@@ -236,38 +247,38 @@ final class ParentSelector {
         List<Source> logNodes = listCompatibleSources(context.getTopology().listLogNodes(), Role.LOG);
         Stream<Source> direct = logNodeProgress.selectCurrent(logNodes, 0, nowNanos).stream()
                 .sorted(Comparator.comparing(
-                                (Source source) -> source.status().upstream().leader() == prefersFollowers)
+                                (Source source) -> source.status().upstream().reachesLeader() == prefersFollowers)
                         .thenComparing(preferParent(parent)));
-        Stream<Source> detours = listCompatibleSources(listRemoteRelays(), Role.RELAY).stream()
-                .filter(this::isDetour)
+        Stream<Source> indirect = listCompatibleSources(listRemoteRelays(), Role.RELAY).stream()
+                .filter(this::isIndirectRoute)
                 .sorted(preferParent(parent)
                         .thenComparingLong(source -> source.getRoundTripNanos()
                                 + source.status().upstream().roundTripNanos()));
-        if (logNodes.stream().anyMatch(source -> source.status().upstream().leader())) {
+        if (logNodes.stream().anyMatch(source -> source.status().upstream().reachesLeader())) {
             leaderSeenNanos = nowNanos;
         }
-        List<Source> reachable = Stream.concat(direct, detours)
-                .filter(source -> isEndorsedByPeers(
+        List<Source> reachable = Stream.concat(direct, indirect)
+                .filter(source -> isHistoryCompatible(
                         source.status().history(), source.status().getHeadSeqNo()))
                 .toList();
         List<Source> current = upstreamProgress.selectCurrent(reachable, 0, nowNanos);
         // A source that has stalled at this relay's head seems to continue it, and would hide a gap before the others.
         // Log nodes without their leader may be a minority that commits nothing, and they cannot take writes or probes.
-        boolean leaderSilent = isLeaderSilent();
+        boolean leaderMissing = isLeaderMissing();
         upstreams = reachable.stream()
                 .filter(source -> current.contains(source) || source.status().getHeadSeqNo() > log.getHeadSeqNo())
                 .sorted(Comparator.comparing(
-                        source -> leaderSilent && !source.status().upstream().reachesLeader()))
+                        source -> leaderMissing && !source.status().upstream().reachesLeader()))
                 .toList();
     }
 
     /**
      * Returns whether this relay may take {@code history}, known through {@code seqNo}, from outside its region's
      * relays. A relay that is behind the end of a backup agrees with both the region's history and the restored home's.
-     * The read point is on two relays, so before it enters another epoch it must hear from one peer, and no peer may
-     * object.
+     * The read point is on two relays, so before it enters another epoch it must have one peer's status, and no peer's
+     * history may conflict.
      */
-    boolean isEndorsedByPeers(History history, long seqNo) {
+    boolean isHistoryCompatible(History history, long seqNo) {
         long headSeqNo = log.getHeadSeqNo();
         List<String> peerNodes = listPeerNodes();
         if (peerNodes.isEmpty()
@@ -297,26 +308,25 @@ final class ParentSelector {
     }
 
     /**
-     * A path through this region would be a cycle. An empty relay at home takes no detour: the log nodes may be
+     * A path through this region would be a cycle. An empty relay at home takes no indirect route: the log nodes may be
      * starting a new history, and another region would give it the previous one.
      */
-    private boolean isDetour(Source source) {
+    private boolean isIndirectRoute(Source source) {
         Upstream upstream = source.status().upstream();
         boolean emptyAtHome = log.getHeadSeqNo() == 0
                 && context.node().region().equals(context.getTopology().homeRegion());
         return !emptyAtHome
                 && upstream.connected()
-                && upstream.leader()
+                && upstream.pullsWanCopy()
                 && upstream.path().stream().noneMatch(context::isInRegion);
     }
 
-    /** A log node that lags behind this region's relays may be in a minority, which only a detour's progress shows. */
+    /** A log node that lags behind this region's relays may be in a minority, which only another region's progress shows. */
     private boolean isHealthyLogNode(Source source) {
         return source.address().role() == Role.LOG
                 && peerProgress.isCurrent(source.getProgressSeqNo())
                 && source.status().canServe(log.getHeadSeqNo())
-                && context.loop().getNanoTime() - source.receivedNanos()
-                        < context.loop().scaleTimeout(DETOUR_POLL_SILENCE_NANOS);
+                && !hasElapsed(source.receivedNanos(), LivenessTimeouts.INDIRECT_POLL_DELAY);
     }
 
     private static Comparator<Source> preferParent(@Nullable Address parent) {

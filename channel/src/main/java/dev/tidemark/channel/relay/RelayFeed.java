@@ -20,6 +20,7 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.transport.Address;
+import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,14 +35,10 @@ import org.slf4j.LoggerFactory;
 /** Fills a relay's log from its best parent, and serves that log to others. Confined to the event loop. */
 final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RelayFeed.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration SELECT_INTERVAL = Duration.ofMillis(50);
 
     /** Covers 1 Gbit/s on a round trip of 250 ms, plus queueing and an fsync. */
     private static final long WINDOW_BYTES = 48 << 20;
-
-    /** Long enough to poll the other regions for the missing records. */
-    private static final long GAP_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
 
     /** Long enough for new TCP connections to leave slow start. */
     private static final Duration MAX_OVERLAP = Duration.ofMillis(2500);
@@ -80,7 +77,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         forwarder = new BackfillForwarder(context, this);
         ProxiedBackfillRequest.registerHandler(context);
         timers = List.of(
-                context.loop().schedulePeriodically(POLL_INTERVAL, selector::pollSources),
+                context.loop().schedulePeriodically(LivenessTimeouts.POLL_INTERVAL, selector::pollSources),
                 context.loop().schedulePeriodically(SELECT_INTERVAL, this::updateParent));
         observeCatalog();
     }
@@ -172,13 +169,13 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
 
     @Override
     public List<Source> listBackfillSources() {
-        Optional<Source> parent = findParent().filter(_ -> upstream.leader());
+        Optional<Source> parent = findParent().filter(_ -> upstream.pullsWanCopy());
         if (parent.isEmpty() || parent.get().address().role() == Role.RELAY) {
             return parent.stream().toList();
         }
         List<Source> followers = selector.listSources().stream()
                 .filter(source -> source.address().role() == Role.LOG
-                        && !source.status().upstream().leader())
+                        && !source.status().upstream().reachesLeader())
                 .toList();
         return followers.isEmpty() ? List.of(parent.get()) : followers;
     }
@@ -210,12 +207,12 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         if (selection != null && !selection.gap()) {
             subscribeTo(selection.source().address());
         } else if (selection != null
-                && (nowNanos - gaplessNanos > context.loop().scaleTimeout(GAP_DELAY_NANOS)
+                && (nowNanos - gaplessNanos > context.loop().scaleTimeout(LivenessTimeouts.RELAY_GAP_DELAY.toNanos())
                         || isEmptyAndLocal(selection))) {
             restartAfterGap(selection.source().address());
         }
         upstream = describeUpstream();
-        repair.startRepair(upstream.leader() ? selector.listSources() : listLocalSources());
+        repair.startRepair(upstream.pullsWanCopy() ? selector.listSources() : listLocalSources());
     }
 
     private boolean isEmptyAndLocal(ParentSelector.Selection selection) {
@@ -309,7 +306,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
 
     /** A source can change its history after the status by which it was selected. */
     private boolean isTrusted(Address source, History history, long seqNo) {
-        return isPeer(source) || selector.isEndorsedByPeers(history, seqNo);
+        return isPeer(source) || selector.isHistoryCompatible(history, seqNo);
     }
 
     private boolean isPeer(Address source) {

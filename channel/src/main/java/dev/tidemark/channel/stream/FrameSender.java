@@ -7,6 +7,7 @@ import dev.tidemark.channel.stream.StreamMessages.Subscribe;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -22,14 +23,12 @@ import org.jspecify.annotations.Nullable;
  * that it retains. Confined to the event loop.
  */
 final class FrameSender {
-    private static final long HEARTBEAT_NANOS = Duration.ofMillis(100).toNanos();
     private static final long TAIL_PROBE_NANOS = Duration.ofMillis(15).toNanos();
 
     private static final long LOCAL_REORDER_NANOS = Duration.ofMillis(3).toNanos();
     private static final long WAN_REORDER_NANOS = Duration.ofMillis(15).toNanos();
     private static final long MAX_REORDER_NANOS = Duration.ofMillis(200).toNanos();
     private static final long CERTAIN_LOSS_NANOS = Duration.ofMillis(1500).toNanos();
-    private static final long EXPIRY_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Early retransmissions, which may be spurious, add at most this fraction to the stream. */
     private static final double RETRANSMIT_RATIO = 0.05;
@@ -106,7 +105,7 @@ final class FrameSender {
     }
 
     boolean isExpired() {
-        return context.loop().getNanoTime() - lastReceivedNanos > EXPIRY_NANOS;
+        return context.loop().getNanoTime() - lastReceivedNanos > LivenessTimeouts.SUBSCRIBER_TIMEOUT.toNanos();
     }
 
     void sendBatch(Batch batch) {
@@ -126,7 +125,7 @@ final class FrameSender {
         if (context.loop().getNanoTime() - lastSentNanos
                 >= (needsTailProbe()
                         ? computeProbeIntervalNanos()
-                        : context.loop().scaleTimeout(HEARTBEAT_NANOS))) {
+                        : context.loop().scaleTimeout(LivenessTimeouts.POLL_INTERVAL.toNanos()))) {
             sendHeartbeat(headSeqNo);
         }
     }
@@ -135,7 +134,9 @@ final class FrameSender {
     private long computeProbeIntervalNanos() {
         long waitedNanos =
                 lastSentNanos - unacknowledged.firstEntry().getValue().sentNanos();
-        return pacer != null ? TAIL_PROBE_NANOS : Math.clamp(waitedNanos / 2, TAIL_PROBE_NANOS, EXPIRY_NANOS / 5);
+        return pacer != null
+                ? TAIL_PROBE_NANOS
+                : Math.clamp(waitedNanos / 2, TAIL_PROBE_NANOS, LivenessTimeouts.SUBSCRIBER_TIMEOUT.toNanos() / 5);
     }
 
     /** Inside a region, a tick follows any other frame in time to reveal its loss. */

@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 
@@ -18,7 +19,6 @@ public final class InboundStream {
     private static final long CREDIT_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
     private static final long LOSS_CREDIT_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
     private static final long CREDIT_INTERVAL_BYTES = 256 << 10;
-    private static final long TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** Consumes a stream. It may close the stream in any callback. */
     public interface Sink {
@@ -87,9 +87,9 @@ public final class InboundStream {
         }
     }
 
-    /** Repeats the request until it is answered, and ends a silent stream. */
+    /** Repeats the request until it is answered, and ends a stream that has timed out. */
     void checkProgress() {
-        if (context.loop().getNanoTime() - lastReceivedNanos > TIMEOUT_NANOS) {
+        if (context.loop().getNanoTime() - lastReceivedNanos > LivenessTimeouts.STREAM_TIMEOUT.toNanos()) {
             endStream(EndReason.TIMEOUT);
         } else if (!established && !closed) {
             context.endpoint().send(source, Lane.CONTROL, request);

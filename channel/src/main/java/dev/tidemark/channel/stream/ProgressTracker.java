@@ -1,7 +1,7 @@
 package dev.tidemark.channel.stream;
 
 import dev.tidemark.core.runtime.EventLoop;
-import java.time.Duration;
+import dev.tidemark.transport.LivenessTimeouts;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -11,8 +11,6 @@ import java.util.List;
  * had a short time ago. An idle group has none. Not thread-safe.
  */
 public final class ProgressTracker {
-    /** Longer than the age of a polled status, even if one poll is lost. */
-    private static final long MAX_LAG_NANOS = Duration.ofMillis(400).toNanos();
 
     private record Sample(long nanoTime, long headSeqNo) {}
 
@@ -20,7 +18,7 @@ public final class ProgressTracker {
     private final long maxLagNanos;
 
     public ProgressTracker(EventLoop loop) {
-        maxLagNanos = loop.scaleTimeout(MAX_LAG_NANOS);
+        maxLagNanos = loop.scaleTimeout(LivenessTimeouts.MAX_SOURCE_LAG.toNanos());
     }
 
     private long requiredSeqNo;

@@ -15,6 +15,7 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,11 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Subscriber implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
     private static final Duration START_POINT_TIMEOUT = Duration.ofSeconds(2);
-    private static final long LOCAL_SILENCE_NANOS = Duration.ofMillis(350).toNanos();
-    private static final long WAN_SILENCE_NANOS = Duration.ofMillis(600).toNanos();
-
-    /** A lost packet blocks the one connection that carries the statuses for a round trip or two. */
-    private static final long STREAMING_SILENCE_NANOS = Duration.ofMillis(1200).toNanos();
 
     /** A poll interval, and the longest queueing delay at which a link can take another subscription. */
     private static final long MAX_STATUS_DELAY_NANOS = Duration.ofMillis(350).toNanos();
@@ -45,10 +41,10 @@ public final class Subscriber implements AutoCloseable {
      * A log node or relay, and its newest status.
      *
      * @param streamedSeqNo the highest position of the frames that have arrived from it since that status
-     * @param heardNanos the arrival of the newest of those frames, or of the status
+     * @param lastArrivalNanos the arrival of the newest of those frames, or of the status
      */
     public record Source(
-            Address address, SourceStatus status, long receivedNanos, long streamedSeqNo, long heardNanos) {
+            Address address, SourceStatus status, long receivedNanos, long streamedSeqNo, long lastArrivalNanos) {
         /** Returns the position that the source is known to have reached. */
         public long getProgressSeqNo() {
             return Math.max(status.getHeadSeqNo(), streamedSeqNo);
@@ -131,11 +127,15 @@ public final class Subscriber implements AutoCloseable {
         for (String node : nodes) {
             Source source = sources.get(new Address(node, role));
             boolean local = context.isInRegion(node);
-            long maxSilenceNanos = context.loop().scaleTimeout(local ? LOCAL_SILENCE_NANOS : WAN_SILENCE_NANOS);
+            long timeoutNanos = context.loop()
+                    .scaleTimeout(
+                            local
+                                    ? LivenessTimeouts.SOURCE_TIMEOUT.toNanos()
+                                    : LivenessTimeouts.WAN_SOURCE_TIMEOUT.toNanos());
             // Heartbeats with the relays of every other region would be most of an idle node's traffic.
             boolean monitored = local || role == Role.LOG;
             boolean answers = (!monitored || context.endpoint().isResponsive(node))
-                    && getSilenceNanos(node, role) < maxSilenceNanos;
+                    && getStatusAgeNanos(node, role) < timeoutNanos;
             if (source != null && (answers || isStreaming(source))) {
                 live.add(source);
             }
@@ -164,7 +164,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /** Returns the time since the node's last status, or since this role started. */
-    public long getSilenceNanos(String node, Role role) {
+    public long getStatusAgeNanos(String node, Role role) {
         Source source = sources.get(new Address(node, role));
         return context.loop().getNanoTime() - (source == null ? startNanos : source.receivedNanos());
     }
@@ -195,8 +195,9 @@ public final class Subscriber implements AutoCloseable {
     private boolean isStreaming(Source source) {
         long nowNanos = context.loop().getNanoTime();
         return source.streamedSeqNo() > 0
-                && nowNanos - source.heardNanos() < STREAM_GAP_NANOS
-                && nowNanos - source.receivedNanos() < context.loop().scaleTimeout(STREAMING_SILENCE_NANOS);
+                && nowNanos - source.lastArrivalNanos() < STREAM_GAP_NANOS
+                && nowNanos - source.receivedNanos()
+                        < context.loop().scaleTimeout(LivenessTimeouts.STREAMING_SOURCE_TIMEOUT.toNanos());
     }
 
     private void handleStatus(Address sender, SourceStatus status) {

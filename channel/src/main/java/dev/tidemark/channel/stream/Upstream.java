@@ -6,8 +6,8 @@ import java.util.List;
  * How a source gets its records.
  *
  * @param connected whether records flow to it from a log node
- * @param reachesLeader whether that log node is the Raft leader
- * @param leader for a log node, whether it is the Raft leader; for a relay, whether it pulls its region's WAN copy
+ * @param reachesLeader whether that log node, which may be the source itself, is the Raft leader
+ * @param pullsWanCopy whether it is a relay that pulls its region's WAN copy
  * @param access the best way in which a relay could pull that copy
  * @param path the relays between the source and the log node, nearest first
  * @param roundTripNanos the sum of the round trips along {@code path}
@@ -15,7 +15,7 @@ import java.util.List;
 public record Upstream(
         boolean connected,
         boolean reachesLeader,
-        boolean leader,
+        boolean pullsWanCopy,
         Access access,
         List<String> path,
         long roundTripNanos) {
@@ -30,6 +30,6 @@ public record Upstream(
     }
 
     public static Upstream ofLogNode(boolean leader) {
-        return new Upstream(true, leader, leader, Access.DIRECT, List.of(), 0);
+        return new Upstream(true, leader, false, Access.DIRECT, List.of(), 0);
     }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.CallException;
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import java.net.NoRouteToHostException;
@@ -21,13 +22,10 @@ public final class RoutingHomeClient implements HomeClient {
     private static final Duration RETRY_DELAY = Duration.ofMillis(25);
 
     /** A request that cannot be resent outlasts a short pause of the leader, such as a garbage collection. */
-    private static final Duration MAX_WRITE_SILENCE = Duration.ofSeconds(1);
+    private static final Duration WRITE_HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
 
-    /** No heartbeat covers a routed call, so a node that is silent this long stops being the presumed leader. */
-    private static final Duration MAX_ROUTED_SILENCE = Duration.ofMillis(1500);
-
-    /** Long enough for the region's relays to find a route through another region. */
-    private static final Duration MAX_UNREACHABLE_TIME = Duration.ofSeconds(3);
+    /** No heartbeat covers a routed call, so a node that has not answered for this long stops being the presumed leader. */
+    private static final Duration ROUTED_RESPONSE_TIMEOUT = Duration.ofMillis(1500);
 
     /**
      * While no leader is known, at most one request that cannot be resent leaves per interval. Retrying every waiting
@@ -121,7 +119,7 @@ public final class RoutingHomeClient implements HomeClient {
             Address target = selectTarget();
             if (target == null) {
                 if (context.loop().getNanoTime() - reachableNanos
-                        > context.loop().scaleTimeout(MAX_UNREACHABLE_TIME.toNanos())) {
+                        > context.loop().scaleTimeout(LivenessTimeouts.HOME_ROUTE_TIMEOUT.toNanos())) {
                     result.completeExceptionally(new ApiException(
                             503,
                             "unavailable_exception",
@@ -153,11 +151,11 @@ public final class RoutingHomeClient implements HomeClient {
         private CompletableFuture<R> watchAttempt(CompletableFuture<R> attempt, Address target) {
             if (target.via().isEmpty()) {
                 return WatchedCall.watchNode(
-                        context, target.node(), idempotent ? Duration.ZERO : MAX_WRITE_SILENCE, attempt);
+                        context, target.node(), idempotent ? Duration.ZERO : WRITE_HEARTBEAT_TIMEOUT, attempt);
             }
-            EventLoop.Timer timer = context.loop().schedule(MAX_ROUTED_SILENCE, () -> skipNode(target.node()));
+            EventLoop.Timer timer = context.loop().schedule(ROUTED_RESPONSE_TIMEOUT, () -> skipNode(target.node()));
             attempt.whenComplete((_, _) -> timer.cancel());
-            return WatchedCall.watchNode(context, target.via().getFirst(), MAX_WRITE_SILENCE, attempt);
+            return WatchedCall.watchNode(context, target.via().getFirst(), WRITE_HEARTBEAT_TIMEOUT, attempt);
         }
 
         private void handleFailure(String node, Throwable failure) {

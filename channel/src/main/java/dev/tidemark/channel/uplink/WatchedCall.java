@@ -15,16 +15,16 @@ public final class WatchedCall {
 
     /**
      * Returns the outcome of {@code call}, or a {@link CallException} once {@code node} has not been responsive for
-     * {@code maxSilence}.
+     * {@code heartbeatTimeout}.
      */
     public static <R> CompletableFuture<R> watchNode(
-            RoleContext context, String node, Duration maxSilence, CompletableFuture<R> call) {
+            RoleContext context, String node, Duration heartbeatTimeout, CompletableFuture<R> call) {
         CompletableFuture<R> result = call.copy();
         AtomicLong failedCheckCount = new AtomicLong();
         EventLoop.Timer timer = context.loop().schedulePeriodically(CHECK_INTERVAL, () -> {
             if (context.endpoint().isResponsive(node)) {
                 failedCheckCount.set(0);
-            } else if (failedCheckCount.incrementAndGet() >= maxSilence.dividedBy(CHECK_INTERVAL)) {
+            } else if (failedCheckCount.incrementAndGet() >= heartbeatTimeout.dividedBy(CHECK_INTERVAL)) {
                 result.completeExceptionally(new CallException("node [" + node + "] is not responsive", true));
             }
         });

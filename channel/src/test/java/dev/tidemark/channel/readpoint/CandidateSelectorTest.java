@@ -12,6 +12,7 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -65,7 +66,7 @@ class CandidateSelectorTest {
     @Test
     void waitsForALiveShardButNotForADeadOne() {
         report("index-2", createReplica(1, 1, FOLLOWING, 0, 3));
-        simulation.runFor(ReplicaTable.LIVENESS_TIMEOUT.minusMillis(1));
+        simulation.runFor(LivenessTimeouts.INDEX_NODE_TIMEOUT.minusMillis(1));
         report("index-1", createReplica(1, 0, FOLLOWING, 0, 3, 4));
         assertThat(selectTickNumber(10)).isEmpty();
         simulation.runFor(Duration.ofMillis(2));

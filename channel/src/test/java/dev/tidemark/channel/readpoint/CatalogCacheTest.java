@@ -25,7 +25,7 @@ class CatalogCacheTest {
             List.of(new NodeSpec("node", "home", List.of(Role.RELAY, Role.INDEX), "127.0.0.1", 0, 0, 0, Map.of())));
 
     @Test
-    void asksOneRelayUnlessItIsSilent() {
+    void asksOneRelayUnlessItIsUnresponsive() {
         List<String> relays = List.of("a", "b", "c");
         Topology topology = new Topology(
                 "home",

@@ -38,7 +38,10 @@ public final class ResponseComparison {
         }
         boolean equal = expected.equals(actual)
                 // OpenSearch adds an empty object to an aggregation whose filter it has rewritten.
-                || (path.endsWith(".meta") && path.contains(".aggregations.") && expected.isEmpty() && actual.isMissingNode())
+                || (path.endsWith(".meta")
+                        && path.contains(".aggregations.")
+                        && expected.isEmpty()
+                        && actual.isMissingNode())
                 // Tidemark numbers the writes of all shards and indexes in one sequence.
                 || (path.endsWith("._seq_no") && expected.isNumber() && actual.isNumber())
                 // OpenSearch prints these as booleans in stats, and as strings elsewhere.

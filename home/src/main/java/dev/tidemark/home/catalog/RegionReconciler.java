@@ -10,7 +10,7 @@ import dev.tidemark.core.config.VotingSet;
 import java.util.List;
 import java.util.Optional;
 
-/** Derives from one report the next step that moves a region's duties to its active nodes, as a pure function. */
+/** Derives from one report the next step that moves a region's replicas and roles to its active nodes, as a pure function. */
 public record RegionReconciler(CatalogEditor editor, RegionStatus status) {
     /** Returns the catalog after the next step, or the current one if no step is due. */
     public Catalog planStep(int maxMoveCount) {

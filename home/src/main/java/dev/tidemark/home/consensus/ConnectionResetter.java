@@ -17,32 +17,32 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the gRPC connections to a member that answers the transport's heartbeats again. TCP doubles its
- * retransmission timeout during a partition, so the old ones would stay silent for up to as long again. Confined to the
+ * retransmission timeout during a partition, so the old ones would deliver nothing for up to as long again. Confined to the
  * loop.
  */
 final class ConnectionResetter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionResetter.class);
-    private static final long MIN_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MIN_OUTAGE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final RaftServer.Division division;
-    private final Map<RaftPeerId, Long> silenceStartNanos = new HashMap<>();
+    private final Map<RaftPeerId, Long> outageStartNanos = new HashMap<>();
 
     ConnectionResetter(RaftServer.Division division) {
         this.division = division;
     }
 
     /** Call it periodically; {@code isResponsive} tests a node name. */
-    void resetAfterSilence(Predicate<String> isResponsive) {
+    void resetAfterOutage(Predicate<String> isResponsive) {
         long nowNanos = System.nanoTime();
         List<RaftPeerId> members = division.getRaftConf().getAllPeers().stream()
                 .map(RaftPeer::getId)
                 .toList();
-        silenceStartNanos.keySet().retainAll(members);
+        outageStartNanos.keySet().retainAll(members);
         for (RaftPeerId member : members) {
             if (!isResponsive.test(MemberId.parseId(member.toString()).node())) {
-                silenceStartNanos.putIfAbsent(member, nowNanos);
-            } else if (nowNanos - Objects.requireNonNullElse(silenceStartNanos.remove(member), nowNanos)
-                    >= MIN_SILENCE_NANOS) {
+                outageStartNanos.putIfAbsent(member, nowNanos);
+            } else if (nowNanos - Objects.requireNonNullElse(outageStartNanos.remove(member), nowNanos)
+                    >= MIN_OUTAGE_NANOS) {
                 Thread.startVirtualThread(() -> resetConnections(member));
             }
         }

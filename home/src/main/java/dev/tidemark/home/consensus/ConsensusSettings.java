@@ -2,18 +2,20 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.config.Setting;
 import dev.tidemark.core.config.Units;
+import dev.tidemark.transport.LivenessTimeouts;
 import java.time.Duration;
 
 /** The settings of the Raft log. */
 public final class ConsensusSettings {
-    /** The silence of the leader after which a follower campaigns; up to 2.5 times this if it answers heartbeats. */
-    public static final Setting<Duration> ELECTION_TIMEOUT = new Setting<>("raft.election_timeout", "400ms", text -> {
-        Duration timeout = Units.parseDuration(text);
-        if (timeout.compareTo(Duration.ofMillis(100)) < 0 || timeout.compareTo(Duration.ofSeconds(10)) > 0) {
-            throw new IllegalArgumentException("expected a duration from 100ms to 10s, got [" + text + "]");
-        }
-        return timeout;
-    });
+    /** The time without a leader after which a follower campaigns; up to 2.5 times this if it answers heartbeats. */
+    public static final Setting<Duration> ELECTION_TIMEOUT =
+            new Setting<>("raft.election_timeout", LivenessTimeouts.ELECTION_TIMEOUT.toMillis() + "ms", text -> {
+                Duration timeout = Units.parseDuration(text);
+                if (timeout.compareTo(Duration.ofMillis(100)) < 0 || timeout.compareTo(Duration.ofSeconds(10)) > 0) {
+                    throw new IllegalArgumentException("expected a duration from 100ms to 10s, got [" + text + "]");
+                }
+                return timeout;
+            });
 
     /** The log that is kept after it is no longer needed locally, so that a restarted node needs no checkpoint. */
     public static final Setting<Long> RETENTION_BYTES = Setting.ofBytes("raft.retention_bytes", "1gb");

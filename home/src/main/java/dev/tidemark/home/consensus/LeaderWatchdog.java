@@ -7,7 +7,7 @@ import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a follower to campaign as soon as its leader has been silent for the election timeout. Ratis checks that only
+ * Tells a follower to campaign as soon as its leader has sent nothing for the election timeout. Ratis checks that only
  * once per timeout, and waits as long again after a refused campaign. The leader must also have stopped answering the
  * transport's heartbeats, which a slow disk or a busy Raft thread does not delay. Confined to the loop.
  */
@@ -30,7 +30,7 @@ final class LeaderWatchdog {
      * Returns whether to campaign now.
      *
      * @param leader null while none is known, as after a refused campaign
-     * @param lastContactNanos when this member last heard a leader or granted a vote
+     * @param lastContactNanos when this member last received from a leader or granted a vote
      */
     boolean pollCampaign(@Nullable String leader, long lastContactNanos) {
         lastLeader = leader != null ? leader : lastLeader;
@@ -38,19 +38,19 @@ final class LeaderWatchdog {
             contactNanos = lastContactNanos;
             campaignCount = 0;
         }
-        String silentLeader = lastLeader;
-        if (silentLeader == null
-                || context.endpoint().isResponsive(silentLeader)
+        String failedLeader = lastLeader;
+        if (failedLeader == null
+                || context.endpoint().isResponsive(failedLeader)
                 || campaignCount == MAX_CAMPAIGN_COUNT) {
             return false;
         }
         List<String> followers = context.getTopology().listLogNodes().stream()
-                .filter(node -> !node.equals(silentLeader))
+                .filter(node -> !node.equals(failedLeader))
                 .toList();
-        // The followers take turns, a quarter of the timeout apart, so that they do not split the vote.
-        int turn = campaignCount * followers.size()
+        // The followers campaign in order, a quarter of the timeout apart, so that they do not split the vote.
+        int slot = campaignCount * followers.size()
                 + Math.max(0, followers.indexOf(context.node().name()));
-        if (context.loop().getNanoTime() - contactNanos < timeoutNanos + turn * timeoutNanos / 4) {
+        if (context.loop().getNanoTime() - contactNanos < timeoutNanos + slot * timeoutNanos / 4) {
             return false;
         }
         campaignCount++;

@@ -120,7 +120,7 @@ final class LogRecovery {
         }
         Optional<MemberStatus> leader = round.findWorkingLeader();
         List<String> logNodes = context.getTopology().listLogNodes();
-        List<String> silentNodes = round.listSilentNodes(logNodes);
+        List<String> unresponsiveNodes = round.listUnresponsiveNodes(logNodes);
         boolean historyExists = round.answers().stream()
                 .map(MemberStatus::identity)
                 .anyMatch(identity -> identity.group() != null || identity.damage() != null);
@@ -128,7 +128,8 @@ final class LogRecovery {
             joinLeader(leader.get(), false);
         } else if (historyExists) {
             warnPeriodically("has no usable log, and waits for the other log nodes to elect a leader");
-        } else if (silentNodes.isEmpty() && logNodes.indexOf(context.node().name()) == 0) {
+        } else if (unresponsiveNodes.isEmpty()
+                && logNodes.indexOf(context.node().name()) == 0) {
             // Only the first node creates a group, so that two nodes never found one each.
             List<MemberId> founders = logNodes.stream()
                     .map(node -> round.findAnswer(node).orElseThrow().identity().id())
@@ -136,7 +137,7 @@ final class LogRecovery {
             foundGroup(new Group(
                     new UUID(context.random().nextLong(), context.random().nextLong()), founders));
         } else {
-            warnPeriodically("is empty, and cannot start a new cluster before " + silentNodes + " report empty");
+            warnPeriodically("is empty, and cannot start a new cluster before " + unresponsiveNodes + " report empty");
         }
     }
 
@@ -160,12 +161,12 @@ final class LogRecovery {
                 .orElseThrow();
         List<String> memberNodes = best.listMemberNodes();
         reportedNodes.addAll(memberNodes);
-        List<String> silentNodes = round.listSilentNodes(memberNodes);
+        List<String> unresponsiveNodes = round.listUnresponsiveNodes(memberNodes);
 
-        if (!memberNodes.isEmpty() && silentNodes.isEmpty()) {
+        if (!memberNodes.isEmpty() && unresponsiveNodes.isEmpty()) {
             acceptCompleteRound(answers);
         } else if (floors != null) {
-            LOG.debug("keeps the floors {}: {} did not answer", floors, silentNodes);
+            LOG.debug("keeps the floors {}: {} did not answer", floors, unresponsiveNodes);
         } else if (leader.isPresent()) {
             joinLeader(leader.get(), true);
         } else if (witnessFloors != null
@@ -175,34 +176,37 @@ final class LogRecovery {
             floors = witnessFloors;
             firstRoundFloors = null;
             listener.resumeMember(floors);
-        } else if (forced && 2 * silentNodes.size() < memberNodes.size()) {
-            LOG.warn("recovery is forced without an answer from {}; the local disk is assumed current", silentNodes);
+        } else if (forced && 2 * unresponsiveNodes.size() < memberNodes.size()) {
+            LOG.warn(
+                    "recovery is forced without an answer from {}; the local disk is assumed current",
+                    unresponsiveNodes);
             acceptCompleteRound(answers);
         } else {
-            warnPeriodically("cannot vote before " + silentNodes + " answer, because its disk may be old. Start or"
-                    + " replace them, or see the option --force-recovery");
+            warnPeriodically(
+                    "cannot vote before " + unresponsiveNodes + " answer, because its disk may be old. Start or"
+                            + " replace them, or see the option --force-recovery");
         }
     }
 
     private void acceptCompleteRound(List<MemberStatus> answers) {
-        Floors heard = firstRoundFloors == null ? Floors.NONE : firstRoundFloors;
+        Floors reported = firstRoundFloors == null ? Floors.NONE : firstRoundFloors;
         for (MemberStatus answer : answers) {
-            heard = heard.raiseTo(answer.term(), answer.lastPosition());
+            reported = reported.raiseTo(answer.term(), answer.lastPosition());
         }
         // In one round, a node can answer before it receives an entry or a vote, and the other holder after it has
         // lost its disk. The next round hears the first node again.
         if (firstRoundFloors == null) {
-            firstRoundFloors = heard;
+            firstRoundFloors = reported;
             return;
         }
         firstRoundFloors = null;
         if (floors == null) {
-            floors = heard;
+            floors = reported;
             listener.resumeMember(floors);
-        } else if (heard.log().compareTo(floors.log()) < 0) {
+        } else if (reported.log().compareTo(floors.log()) < 0) {
             // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any two
             // complete rounds bound the forgotten acknowledgements.
-            floors = new Floors(floors.term(), heard.log());
+            floors = new Floors(floors.term(), reported.log());
             listener.resumeMember(floors);
         }
     }

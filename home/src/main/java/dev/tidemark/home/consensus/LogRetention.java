@@ -11,7 +11,7 @@ import java.util.List;
  * @param maxEntryCount bounds Ratis's index of the log, which takes about 200 bytes of heap per entry
  */
 record LogRetention(long byteCount, long maxByteCount, long maxEntryCount) {
-    /** A follower that is silent for longer no longer holds back the purge. */
+    /** A follower that is unresponsive for longer no longer holds back the purge. */
     static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(30);
 
     private static final long MAX_STARTUP_BYTES = 256 << 20;

@@ -54,7 +54,7 @@ final class MemberGuard {
         return floors;
     }
 
-    /** Returns when this member last heard a leader or granted a vote. */
+    /** Returns when this member last received from a leader or granted a vote. */
     long getContactNanos() {
         return contactNanos;
     }
@@ -91,7 +91,7 @@ final class MemberGuard {
 
     void checkInstallSnapshot(InstallSnapshotRequestProto request) throws IOException {
         if (!checkAddressee(request.getServerRequest()).allowsLeader(request.getLeaderTerm())) {
-            throw new ServerNotReadyException(peerId + " has heard of a term after " + request.getLeaderTerm());
+            throw new ServerNotReadyException(peerId + " knows a term after " + request.getLeaderTerm());
         }
     }
 

@@ -67,7 +67,7 @@ final class RatisConfiguration {
 
     private static void configureTimeouts(RaftProperties properties, long electionTimeoutMillis) {
         Rpc.setTimeoutMin(properties, ofMillis(electionTimeoutMillis));
-        // A follower checks the silence once per timeout, so detection takes up to twice the maximum. The range can be
+        // A follower checks its leader once per timeout, so detection takes up to twice the maximum. The range can be
         // narrow, because the followers' checks are out of phase anyway.
         Rpc.setTimeoutMax(properties, ofMillis(electionTimeoutMillis * 5 / 4));
         // By default, a leader that lost its majority skips elections for 10 s, though its log may be the only best.
@@ -93,7 +93,7 @@ final class RatisConfiguration {
         long cacheBytes = FixedPool.RAFT_CACHE.getBytes();
         long segmentBytes = Math.clamp(Math.min(cacheBytes / 32, retentionBytes / 4), 4096, 16 * MEBIBYTE);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
-        // The entry that needs the next piece waits until all of it has been written and synced.
+        // The entry that needs the next extent waits until all of it has been written and synced.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(segmentBytes, MEBIBYTE / 4)));
         Log.setSegmentCacheNumMax(properties, 4);
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(cacheBytes));

@@ -169,7 +169,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
     /** Starts a pre-vote if the leader has failed. Called on the loop only. */
     void maybeCampaign() {
-        connectionResetter.resetAfterSilence(context.endpoint()::isResponsive);
+        connectionResetter.resetAfterOutage(context.endpoint()::isResponsive);
         voteConnections.maybeProbeMembers(context.endpoint()::isResponsive);
         if (!campaignDeferred
                 && watchdog.pollCampaign(findLeader().orElse(null), guard.getContactNanos())
@@ -355,11 +355,11 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     /** Responsiveness is a hint, so it never excludes a voter that the election may need. */
     private boolean isSkippedVoter(String node) {
         List<String> logNodes = context.getTopology().listLogNodes();
-        List<String> silentNodes = logNodes.stream()
+        List<String> unresponsiveNodes = logNodes.stream()
                 .filter(name -> !name.equals(context.node().name())
                         && !context.endpoint().isResponsive(name))
                 .toList();
-        return campaignDeferred || (silentNodes.contains(node) && 2 * silentNodes.size() < logNodes.size());
+        return campaignDeferred || (unresponsiveNodes.contains(node) && 2 * unresponsiveNodes.size() < logNodes.size());
     }
 
     private Stream<FollowerInfo> listActiveFollowers(Duration timeout) {

@@ -34,7 +34,7 @@ record StatusRound(List<MemberStatus> answers) {
                 .findFirst();
     }
 
-    List<String> listSilentNodes(List<String> nodes) {
+    List<String> listUnresponsiveNodes(List<String> nodes) {
         return nodes.stream().filter(node -> findAnswer(node).isEmpty()).toList();
     }
 

@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.api.ReplicationStatus.RegionReplication;
 import dev.tidemark.home.api.ReplicationStatus.State;
+import dev.tidemark.transport.LivenessTimeouts;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest report of every relay in this term, combined by region. Confined to the term's event loop. */
 final class RegionMonitor {
-    /** Exceeds the interval between two reports of one relay, which {@code timer_scale} multiplies. */
-    private static final Duration REPORT_GAP = Duration.ofMillis(500);
 
     private static final long MAX_LIVE_LAG_MS = 3_000;
 
@@ -36,13 +35,14 @@ final class RegionMonitor {
     RegionMonitor(EventLoop loop) {
         this.loop = loop;
         startNanos = loop.getNanoTime();
-        recentReportAge = REPORT_GAP.plusNanos(loop.scaleTimeout(REPORT_GAP.toNanos()));
+        recentReportAge = LivenessTimeouts.MAX_REGION_REPORT_GAP.plusNanos(
+                loop.scaleTimeout(LivenessTimeouts.MAX_REGION_REPORT_GAP.toNanos()));
         unreachableTimeout = recentReportAge.plusSeconds(2);
     }
 
     /** Returns how long a region may send no report before flow control disregards it. */
     Duration getReportTimeout() {
-        return recentReportAge.plus(REPORT_GAP);
+        return recentReportAge.plus(LivenessTimeouts.MAX_REGION_REPORT_GAP);
     }
 
     void addReport(RegionStatus status) {

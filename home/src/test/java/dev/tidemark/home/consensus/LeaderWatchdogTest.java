@@ -36,7 +36,7 @@ class LeaderWatchdogTest {
     }
 
     @Test
-    void leavesASilentLeaderThatAnswersHeartbeatsToRatis() {
+    void leavesAnIdleLeaderThatAnswersHeartbeatsToRatis() {
         assertThat(listCampaignMillis("log-1")).isEmpty();
     }
 

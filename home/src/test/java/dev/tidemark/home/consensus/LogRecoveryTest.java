@@ -99,7 +99,9 @@ class LogRecoveryTest {
         scenario.reportEmpty(0, false);
         scenario.reportEmpty(1, false);
         scenario.startRecovery(1, false);
-        assertThat(scenario.startRecovery(0, true)).as("one node is silent").isEmpty();
+        assertThat(scenario.startRecovery(0, true))
+                .as("one node is unresponsive")
+                .isEmpty();
 
         scenario.reportEmpty(2, true);
         assertThat(scenario.runRounds()).as("one node is damaged").isEmpty();

@@ -105,7 +105,7 @@ class LogRestartTest {
     }
 
     @Test
-    void neverBootstrapsWhileAMemberIsSilentOrHoldsAHistory(@TempDir Path directory) throws IOException {
+    void neverBootstrapsWhileAMemberIsUnresponsiveOrHoldsAHistory(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
             cluster.startAll();
             cluster.assertConverged();

@@ -10,6 +10,7 @@ import dev.tidemark.index.IndexSettings;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.DiskPressure;
+import dev.tidemark.transport.LivenessTimeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,9 +36,6 @@ public final class ReplicaManager {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
     private static final Duration UPDATE_INTERVAL = Duration.ofMillis(100);
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(1);
-
-    /** Exceeds the time for which a relay uses the last report of a node that has gone silent. */
-    private static final Duration DELETION_DELAY = Duration.ofSeconds(1);
 
     private static final Duration MIN_REOPEN_DELAY = Duration.ofMillis(500);
     private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(16);
@@ -284,7 +282,8 @@ public final class ReplicaManager {
         // The view's point may be older than the region's, which may read the shard under a catalog between the view's
         // two.
         if (view.pointCatalog().seqNo() >= slot.obsoleteCatalogSeqNo
-                && view.confirmedNanos() - slot.withdrawnNanos > loop.scaleTimeout(DELETION_DELAY.toNanos())) {
+                && view.confirmedNanos() - slot.withdrawnNanos
+                        > loop.scaleTimeout(LivenessTimeouts.REPLICA_DELETION_DELAY.toNanos())) {
             deleteShard(shard, slot);
         }
     }

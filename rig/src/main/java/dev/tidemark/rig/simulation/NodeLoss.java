@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -51,8 +52,8 @@ final class NodeLoss {
         switch (trigger) {
             case NONE -> {}
             case CUTOVER -> awaitCutover();
-            case DRAIN_STEP -> awaitDrainStep(selectNode());
-            case NODE_REMOVAL -> retireNodes(List.of(selectNode()));
+            case DRAIN_STEP -> selectReplaceableNode().ifPresent(this::awaitDrainStep);
+            case NODE_REMOVAL -> retireNodes(selectReplaceableNode().stream().toList());
         }
         cluster.getSimulation()
                 .runFor(Duration.ofMillis(random.nextBoolean() ? 0 : random.nextInt(MAX_TRIGGER_DELAY_MS)));
@@ -134,6 +135,17 @@ final class NodeLoss {
         return new Topology(topology.homeRegion(), topology.nodes(), states, topology.votingSets())
                 .findRoleShortage()
                 .isEmpty();
+    }
+
+    /** Prefers a voting relay, whose drain has the most steps. */
+    private Optional<SimulatedNode> selectReplaceableNode() {
+        String voter =
+                Scenario.selectElement(random, cluster.getCatalog().topology().listVotingRelays(region));
+        return Stream.of(voter, selectNode().getSpec().name())
+                .skip(random.nextInt(4) == 0 ? 1 : 0)
+                .filter(this::isReplaceable)
+                .findFirst()
+                .map(cluster::getNode);
     }
 
     private SimulatedNode selectNode() {

@@ -11,11 +11,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the silence of one connection, and aborts a connection that stays silent. The dialing side pings: often
+ * Measures how long one connection has received nothing, and aborts it after a timeout. The dialing side pings: often
  * while the peer is monitored, once a second while a write is unanswered, and otherwise rarely. The accepting side
  * answers every ping, and also any other bytes, so a ping that waits behind a backlog is not missed.
  *
- * <p>Silence is counted in timer runs on the channel's thread, not read from a clock: a pause of this process counts
+ * <p>That time is counted in timer runs on the channel's thread, not read from a clock: a pause of this process counts
  * as one run, and is never blamed on the peer. Confined to that thread, except {@link #isResponsive}.
  */
 final class HeartbeatHandler extends ChannelDuplexHandler {
@@ -34,7 +34,7 @@ final class HeartbeatHandler extends ChannelDuplexHandler {
     private boolean monitored;
     private boolean writtenSinceRead;
     private long graceNanos;
-    private long silentNanos;
+    private long unansweredNanos;
     private long idleNanos;
     private long lastPongNanos = System.nanoTime();
     private @Nullable ChannelHandlerContext context;
@@ -59,13 +59,13 @@ final class HeartbeatHandler extends ChannelDuplexHandler {
         return responsive;
     }
 
-    /** Pings often enough to detect a silence of {@code timeout}, which counts from when the first answer is due. */
+    /** Pings often enough to detect that no frame has arrived for {@code timeout}, which counts from when the first answer is due. */
     void startMonitoring(Duration timeout) {
         monitored = true;
         intervalNanos = Math.clamp(timeout.toNanos() / HEARTBEATS_PER_TIMEOUT, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
         timeoutNanos = timeout.toNanos();
         graceNanos = roundTripNanos + intervalNanos;
-        silentNanos = 0;
+        unansweredNanos = 0;
         cancelTimer();
         scheduleCheck();
     }
@@ -101,7 +101,7 @@ final class HeartbeatHandler extends ChannelDuplexHandler {
     /** Runs after every read, so the progress of a large frame counts as well. */
     @Override
     public void channelReadComplete(ChannelHandlerContext readContext) {
-        silentNanos = 0;
+        unansweredNanos = 0;
         idleNanos = 0;
         writtenSinceRead = false;
         if (!responsive) {
@@ -127,21 +127,22 @@ final class HeartbeatHandler extends ChannelDuplexHandler {
         ChannelHandlerContext current = context;
         if (current != null && current.channel().isActive()) {
             long delayNanos = ThreadEventLoop.computeAlignedDelay(intervalNanos);
-            timer = current.executor().schedule(() -> checkSilence(current), delayNanos, TimeUnit.NANOSECONDS);
+            timer = current.executor().schedule(() -> checkTimeouts(current), delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 
-    private void checkSilence(ChannelHandlerContext current) {
+    private void checkTimeouts(ChannelHandlerContext current) {
         boolean answerExpected = monitored || writtenSinceRead || connection.getUnsentBytes() > 0;
         idleNanos += intervalNanos;
         if (graceNanos > 0) {
             graceNanos -= intervalNanos;
         } else if (answerExpected) {
-            silentNanos += intervalNanos;
+            unansweredNanos += intervalNanos;
         }
-        responsive = silentNanos < timeoutNanos;
-        boolean expired =
-                dialer ? silentNanos >= Math.max(DIALER_ABORT_NANOS, timeoutNanos) : idleNanos >= ACCEPTOR_ABORT_NANOS;
+        responsive = unansweredNanos < timeoutNanos;
+        boolean expired = dialer
+                ? unansweredNanos >= Math.max(DIALER_ABORT_NANOS, timeoutNanos)
+                : idleNanos >= ACCEPTOR_ABORT_NANOS;
         if (expired && current.channel().isActive()) {
             // After a long cut, TCP would wait out its retransmission backoff and then deliver obsolete frames.
             current.channel().config().setOption(ChannelOption.SO_LINGER, 0);

@@ -51,7 +51,7 @@ record TransportTls(
         SslContext context = channel.parent() == null ? dialerContext : acceptorContext;
         // Verifying a certificate on the channel's thread would delay the heartbeats of its other connections.
         SslHandler handler = context.newHandler(channel.alloc(), Thread::startVirtualThread);
-        // A connection that is aborted for its silence cannot send close_notify, and must not wait for that.
+        // A connection that is aborted after a heartbeat timeout cannot send close_notify, and must not wait for that.
         handler.setCloseNotifyFlushTimeoutMillis(1);
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
