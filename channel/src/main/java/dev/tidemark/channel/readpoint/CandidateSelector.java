@@ -88,11 +88,12 @@ final class CandidateSelector {
                 .or(() -> catalogs.apply(point.catalogSeqNo()));
         boolean held = catalog.indexes().isEmpty();
         for (IndexMetadata index : catalog.indexes()) {
-            int servedGeneration = pointCatalog
+            Generation generation = index.getActiveGeneration(region);
+            boolean switching = pointCatalog
                     .flatMap(served -> served.findIndex(index.id()))
-                    .map(served -> served.getActiveGeneration(region).number())
-                    .orElse(1);
-            Vote vote = collectIndexVote(index, servedGeneration, tick);
+                    .map(served -> served.getActiveGeneration(region).number() != generation.number())
+                    .orElse(generation.publicNumber() > 1);
+            Vote vote = collectIndexVote(index, switching, tick);
             if (vote == Vote.BLOCKS) {
                 return false;
             }
@@ -101,9 +102,9 @@ final class CandidateSelector {
         return held;
     }
 
-    private Vote collectIndexVote(IndexMetadata index, int servedGeneration, Tick tick) {
+    private Vote collectIndexVote(IndexMetadata index, boolean switching, Tick tick) {
         Generation generation = index.getActiveGeneration(region);
-        boolean switching = generation.number() != servedGeneration;
+
         boolean readAtPoint = !switching && index.id() <= point.seqNo();
         boolean blocked = false;
         boolean held = false;

@@ -23,7 +23,7 @@ class ClusterSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {3_540, 5_900, 13_547})
+    @ValueSource(longs = {1_481, 3_540, 5_900, 13_547})
     void passesRegressionSeed(long seed) {
         assertThat(SeedRun.runSeed(seed, false).failure()).isNull();
     }
