@@ -34,9 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One attempt to copy a peer's newest exact commit into the local storage. Confined to the event loop.
  *
- * <p>While the peer runs a backfill, the attempt prefetches the files of its progress commits at a low rate. A backfill
- * seldom merges, so most of them are in the exact commit too. Only a commit that is described after the prefetch is
- * imported.
+ * <p>While the region runs backfills, the attempt prefetches the files of the peer's newest commit at a low rate, in
+ * rounds that each replace what merges have replaced. Only a commit that is described after the prefetch is imported.
  */
 public final class CommitCopy {
     /** The largest part of a file that one request may ask for. G1 allocates 512 KB or more in the old generation. */
@@ -52,6 +51,9 @@ public final class CommitCopy {
     private static final int BACKGROUND_CHUNKS_IN_FLIGHT = 2;
 
     private static final Duration PREFETCH_POLL_INTERVAL = Duration.ofSeconds(2);
+    /** A peer that follows the stream commits every few seconds, and its newest files are the first to be replaced. */
+    private static final Duration FOLLOWING_POLL_INTERVAL = Duration.ofSeconds(10);
+
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     /** {@code serving} tells whether the generation of the shard serves. */
@@ -71,6 +73,10 @@ public final class CommitCopy {
 
     private boolean prefetching;
     private boolean awaitingPoll;
+    private boolean paused;
+
+    /** Set from a pause or a failed request until the round has ended. */
+    private boolean interrupted;
 
     /** Null until the exact commit has been described. */
     private @Nullable Commit source;
@@ -123,6 +129,11 @@ public final class CommitCopy {
         pollDescription();
     }
 
+    /** A paused copy keeps its complete files, and continues as a prefetch. One that has all files finishes. */
+    public void setPaused(boolean paused) {
+        this.paused = paused;
+    }
+
     /** Deletes what has been copied, and then reports that there is no commit. */
     public void cancelCopy() {
         if (!scope.isOpen()) {
@@ -146,6 +157,11 @@ public final class CommitCopy {
     }
 
     private void requestDescription() {
+        if (paused) {
+            prefetching = true;
+            scheduleDescription(PREFETCH_POLL_INTERVAL);
+            return;
+        }
         boolean exact = !prefetching;
         scope.awaitResponse(
                 environment.endpoint().call(peer, Lane.BULK, new DescribeCommitRequest(shard, exact), TIMEOUT),
@@ -154,15 +170,15 @@ public final class CommitCopy {
                     if (exact) {
                         abortCopy(error);
                     } else {
-                        scheduleDescription();
+                        scheduleDescription(PREFETCH_POLL_INTERVAL);
                     }
                 });
     }
 
-    private void scheduleDescription() {
+    private void scheduleDescription(Duration prefetchDelay) {
         awaitingPoll = true;
         if (prefetching) {
-            scope.scheduleTask(PREFETCH_POLL_INTERVAL, this::pollDescription);
+            scope.scheduleTask(prefetchDelay, this::pollDescription);
         } else {
             pollDescription();
         }
@@ -204,7 +220,8 @@ public final class CommitCopy {
 
     private void requestChunks(Commit commit) {
         int maxChunkCount = prefetching ? 1 : isPaced() ? BACKGROUND_CHUNKS_IN_FLIGHT : CHUNKS_IN_FLIGHT;
-        while (chunksInFlight < maxChunkCount && !remainingFiles.isEmpty()) {
+        interrupted |= paused && !remainingFiles.isEmpty();
+        while (!interrupted && chunksInFlight < maxChunkCount && !remainingFiles.isEmpty()) {
             CommitFile file = remainingFiles.element();
             int length = (int) Math.min(MAX_CHUNK_BYTES, file.length() - nextOffset);
             FileChunkRequest request =
@@ -218,13 +235,53 @@ public final class CommitCopy {
             scope.awaitResponse(
                     environment.endpoint().call(peer, Lane.BULK, request, TIMEOUT),
                     chunk -> writeChunk(commit, request, chunk),
-                    this::abortCopy);
+                    error -> handleChunkFailure(commit, file, error));
         }
-        if (chunksInFlight == 0 && source != null) {
+        if (chunksInFlight == 0) {
+            finishRound(commit);
+        }
+    }
+
+    private void finishRound(Commit commit) {
+        if (source != null && !interrupted) {
             finishImport(commit.state());
-        } else if (chunksInFlight == 0) {
-            scheduleDescription();
+            return;
         }
+        endLease();
+        Duration delay = commit.state().isExact() && !interrupted ? FOLLOWING_POLL_INTERVAL : PREFETCH_POLL_INTERVAL;
+        if (interrupted) {
+            if (nextOffset > 0) {
+                markIncomplete(remainingFiles.element());
+            }
+            remainingFiles.forEach(importedFiles::remove);
+            remainingFiles.clear();
+            nextOffset = 0;
+            source = null;
+            prefetching = true;
+            interrupted = false;
+        }
+        scheduleDescription(delay);
+    }
+
+    /** A peer suspends background work while its searches queue, so a timeout must not discard gigabytes. */
+    private void handleChunkFailure(Commit commit, CommitFile file, Throwable failure) {
+        if (environment.serving().getAsBoolean()) {
+            abortCopy(failure);
+            return;
+        }
+        LOG.warn("Shard {} will copy {} from {} again: {}", shard, file.name(), peer.node(), failure.toString());
+        markIncomplete(file);
+        interrupted = true;
+        scope.scheduleTask(PREFETCH_POLL_INTERVAL, () -> {
+            chunksInFlight--;
+            requestChunks(commit);
+        });
+    }
+
+    /** No commit has a file of negative length, so the next round deletes it. */
+    private void markIncomplete(CommitFile file) {
+        importedFiles.remove(file);
+        importedFiles.add(new CommitFile(file.name(), -1, 0));
     }
 
     private void writeChunk(Commit commit, FileChunkRequest request, FileChunk chunk) {

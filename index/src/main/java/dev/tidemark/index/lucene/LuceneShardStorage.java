@@ -245,7 +245,7 @@ final class LuceneShardStorage implements ShardStorage {
 
     @Override
     public void deleteImportedFile(long commitId, String name) throws IOException {
-        Files.delete(resolveFile(commitId, name));
+        Files.deleteIfExists(resolveFile(commitId, name));
     }
 
     @Override

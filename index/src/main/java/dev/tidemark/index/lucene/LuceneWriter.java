@@ -154,16 +154,12 @@ final class LuceneWriter implements ShardWriter {
         }
     }
 
-    /** Frees the memory of the backfill, and starts the merges that it has deferred. */
-    void finishBackfill() throws IOException {
-        synchronized (this) {
-            if (closed) {
-                return;
-            }
+    /** Frees the memory of the backfill. */
+    synchronized void finishBackfill() throws IOException {
+        if (!closed) {
             setBackfilling(false);
             getIndex().discardVocabularies();
         }
-        writer.maybeMerge();
     }
 
     Path getPath() {
@@ -205,7 +201,6 @@ final class LuceneWriter implements ShardWriter {
         if (backfilling != value) {
             backfilling = value;
             node.addBackfillCount(value ? 1 : -1);
-            mergePolicy.setBackfilling(value);
         }
     }
 

@@ -10,7 +10,8 @@ import org.apache.lucene.index.TieredMergePolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lucene's tiered policy, which keeps each merge small beside its shard, and defers most merges during a backfill.
+ * Lucene's tiered policy, which keeps each merge small beside its shard. A backfill merges like
+ * any shard, so that its copies do not each repeat those merges.
  * Thread-safe. See journal/rebuild-speed.md.
  */
 final class ShardMergePolicy extends TieredMergePolicy {
@@ -29,8 +30,6 @@ final class ShardMergePolicy extends TieredMergePolicy {
 
     private static final double MAX_SEGMENT_LIMIT_MEGABYTES = 5 * 1024;
     private static final int FULL_SEGMENT_COUNT = 8;
-    private static final double BACKFILL_SEGMENTS_PER_TIER = 32;
-    private static final double BACKFILL_DELETED_PERCENT = 50;
 
     private final DiskBudget diskBudget;
     private final BooleanSupplier requiresCompoundFiles;
@@ -38,11 +37,10 @@ final class ShardMergePolicy extends TieredMergePolicy {
     /** Random, because all replicas of an index receive deletions at one rate, and would merge at the same time. */
     private final double deletedPercent = ThreadLocalRandom.current().nextDouble(16, 21);
 
-    private volatile boolean backfilling;
-
     ShardMergePolicy(DiskBudget diskBudget, BooleanSupplier requiresCompoundFiles) {
         this.requiresCompoundFiles = requiresCompoundFiles;
         this.diskBudget = diskBudget;
+        setSegmentsPerTier(SEGMENTS_PER_TIER);
         setFloorSegmentMB(FLOOR_SEGMENT_MEGABYTES);
     }
 
@@ -59,10 +57,6 @@ final class ShardMergePolicy extends TieredMergePolicy {
         return byteCount;
     }
 
-    void setBackfilling(boolean backfilling) {
-        this.backfilling = backfilling;
-    }
-
     /** The writer holds its lock during this call. */
     @Override
     public @Nullable MergeSpecification findMerges(MergeTrigger trigger, SegmentInfos segments, MergeContext context)
@@ -73,9 +67,8 @@ final class ShardMergePolicy extends TieredMergePolicy {
         double spaceMegabytes = (double) diskBudget.getMaxMergeBytes() / (1 << 20);
         boolean lowSpace = spaceMegabytes < limitMegabytes;
         setMaxMergedSegmentMB(Math.min(limitMegabytes, spaceMegabytes));
-        setSegmentsPerTier(backfilling ? BACKFILL_SEGMENTS_PER_TIER : SEGMENTS_PER_TIER);
-        double usualPercent = backfilling ? BACKFILL_DELETED_PERCENT : deletedPercent;
-        setDeletesPctAllowed(lowSpace ? Math.min(deletedPercent, diskBudget.getMaxDeletedPercent()) : usualPercent);
+
+        setDeletesPctAllowed(lowSpace ? Math.min(deletedPercent, diskBudget.getMaxDeletedPercent()) : deletedPercent);
         return super.findMerges(
                 trigger, lowSpace ? selectSegments(segments, 2 * spaceMegabytes, context) : segments, context);
     }

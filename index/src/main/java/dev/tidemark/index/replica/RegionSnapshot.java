@@ -9,6 +9,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -176,6 +177,29 @@ final class RegionSnapshot {
             }
         }
         return false;
+    }
+
+    /**
+     * Returns whether {@code shard} does not serve, and another shard of its generation is in its first backfill. Until
+     * that ends, copying a peer's new files costs far less CPU than indexing and merging the same writes.
+     */
+    boolean isBuildingOtherShards(ShardId shard) {
+        Set<ShardId> buildingShards = new HashSet<>();
+        Set<ShardId> builtShards = new HashSet<>(Set.of(shard));
+        for (List<ReplicaStatus> statuses : view.replicas().values()) {
+            for (ReplicaStatus status : statuses) {
+                if (status.shard().indexId() != shard.indexId()
+                        || status.shard().generation() != shard.generation()) {
+                    continue;
+                }
+                if (!status.heldTicks().isEmpty()) {
+                    builtShards.add(status.shard());
+                } else if (status.documentsDone() > 0) {
+                    buildingShards.add(status.shard());
+                }
+            }
+        }
+        return !isServed(shard) && !builtShards.containsAll(buildingShards);
     }
 
     boolean isPointHeldByPeer(ShardId shard) {

@@ -114,8 +114,12 @@ final class ShardFeed implements ShardApplier.Owner {
     /** Revises the plan for a replica that is not exact. */
     void update(RestoreBudget budget) {
         RegionSnapshot region = regionSupplier.get();
-        if (budget.getDiskPressure() != DiskPressure.NONE && !region.isServed(shard)) {
-            pauseRestore();
+        boolean paused = budget.getDiskPressure() != DiskPressure.NONE && !region.isServed(shard);
+        if (phase instanceof Copying(CommitCopy copy)) {
+            copy.setPaused(paused);
+        }
+        if (paused) {
+            pauseRestore(budget.getDiskPressure());
         } else if (phase instanceof Waiting(long sinceNanos)) {
             planRestore(region, sinceNanos, budget);
         } else if (phase instanceof Copying(CommitCopy copy) && copy.isPrefetching()) {
@@ -231,8 +235,8 @@ final class ShardFeed implements ShardApplier.Owner {
      * Stops the growth of a replica that is not exact. A backfill keeps what it has copied, and continues as after a
      * gap.
      */
-    private void pauseRestore() {
-        if (phase instanceof Copying(CommitCopy copy)) {
+    private void pauseRestore(DiskPressure pressure) {
+        if (phase instanceof Copying(CommitCopy copy) && pressure == DiskPressure.CRITICAL) {
             copy.cancelCopy();
         } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
             suspendApplier(applier, 0);
@@ -260,8 +264,9 @@ final class ShardFeed implements ShardApplier.Owner {
         RecoveryPlanner planner = new RecoveryPlanner(region, shard);
         List<String> sources = listCopySources(planner);
         if (!sources.isEmpty()) {
-            if (now - nextCopyNanos >= 0 && budget.tryBeginCopy(shard)) {
-                startCopy(sources.get(context.random().nextInt(sources.size())), false);
+            boolean prefetching = region.isBuildingOtherShards(shard);
+            if (now - nextCopyNanos >= 0 && (prefetching || budget.tryBeginCopy(shard))) {
+                startCopy(sources.get(context.random().nextInt(sources.size())), prefetching);
             }
             return;
         }
@@ -280,7 +285,9 @@ final class ShardFeed implements ShardApplier.Owner {
         RecoveryPlanner planner = new RecoveryPlanner(region, shard);
         List<String> sources = listCopySources(planner);
         if (region.isRestoredHere(shard) && sources.contains(copy.getPeerNode())) {
-            copy.endPrefetch();
+            if (!region.isBuildingOtherShards(shard)) {
+                copy.endPrefetch();
+            }
         } else if (!region.isRestoredHere(shard)
                 || !sources.isEmpty()
                 || !findPrefetchSource(planner).equals(Optional.of(copy.getPeerNode()))) {

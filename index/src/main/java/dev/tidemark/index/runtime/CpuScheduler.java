@@ -59,7 +59,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     private final ReadQueue readQueue;
     private final Map<WorkClass, Counter> cpuCounters = new EnumMap<>(WorkClass.class);
 
-    /** Newest first. Within a class a newer task has priority, so a step of the live stream precedes a merge. */
+    /** In the order of priority within a class: newest first, and then the large merges and the flushes of backfills. */
     private final Deque<RunningTask> runningTasks = new ConcurrentLinkedDeque<>();
 
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
@@ -149,7 +149,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
 
     @Override
     public void runTask(ShardId shard, WorkClass servingClass, TaskScope.Action action) throws IOException {
-        try (RunningTask _ = startTask(() -> classifyWork(shard, servingClass))) {
+        try (RunningTask _ = startTask(() -> classifyWork(shard, servingClass), servingClass.isYielding())) {
             action.run();
         }
     }
@@ -170,7 +170,7 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
             int stepCount = workClass == WorkClass.APPLY ? 1 : 0;
             pendingStepCount.addAndGet(stepCount);
             (workClass == WorkClass.BACKGROUND ? backgroundPool : servingPool).execute(() -> {
-                try (RunningTask _ = startTask(classifier)) {
+                try (RunningTask _ = startTask(classifier, false)) {
                     action.run();
                 } finally {
                     pendingStepCount.addAndGet(-stepCount);
@@ -179,9 +179,13 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         };
     }
 
-    private RunningTask startTask(Supplier<WorkClass> classifier) {
+    private RunningTask startTask(Supplier<WorkClass> classifier, boolean ranksLast) {
         RunningTask task = new RunningTask(classifier);
-        runningTasks.addFirst(task);
+        if (ranksLast) {
+            runningTasks.addLast(task);
+        } else {
+            runningTasks.addFirst(task);
+        }
         CURRENT_TASK.set(task);
         if (task.workClass.isYielding()) {
             task.endQuantum();
@@ -267,13 +271,13 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
             int runnableCount = 0;
             int precedingCount = 0;
             int sameClassCount = 0;
-            boolean newer = true;
+            boolean preceding = true;
             for (RunningTask task : runningTasks) {
-                newer &= !task.equals(this);
+                preceding &= !task.equals(this);
                 boolean runnable = task.isRunnable();
                 runnableCount += runnable ? 1 : 0;
                 int order = task.workClass.compareTo(workClass);
-                precedingCount += runnable && (order < 0 || (order == 0 && newer)) ? 1 : 0;
+                precedingCount += runnable && (order < 0 || (order == 0 && preceding)) ? 1 : 0;
                 sameClassCount += order == 0 && (runnable || task.waiting) ? 1 : 0;
             }
             double classCores = coreCount * (workClass == WorkClass.BACKGROUND ? BACKGROUND_SHARE : MAINTENANCE_SHARE);

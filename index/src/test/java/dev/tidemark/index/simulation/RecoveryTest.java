@@ -198,6 +198,32 @@ class RecoveryTest {
     }
 
     @Test
+    void copyOnlyTakesFilesUntilEveryShardIsBuiltAndKeepsThemInAPause() throws IOException {
+        region.home.beginRebuild(Generation.Source.HOME, List.of(List.of("a", "b"), List.of("c", "a")), "text");
+        ShardId otherShard = new ShardId(ModelHome.INDEX_ID, 2, 1);
+        region.awaitCondition(
+                "progress",
+                () -> region.relay.statusesByNode.get("c").values().stream()
+                        .anyMatch(status -> status.shard().equals(otherShard) && status.documentsDone() > 0));
+        region.processes.get("c").storage().pressure = DiskPressure.LOW_SPACE;
+        region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+        region.simulation.runFor(Duration.ofSeconds(8));
+        assertThat(getTargetStatus("b").appliedSeqNo()).isZero();
+
+        VolatileStorage storage = region.processes.get("b").storage();
+        storage.pressure = DiskPressure.LOW_SPACE;
+        region.processes.get("c").storage().pressure = DiskPressure.NONE;
+        region.simulation.runFor(Duration.ofSeconds(4));
+        assertThat(storage.listCommitFiles())
+                .anyMatch(file -> file.startsWith(
+                        storage.describeShard(getTargetStatus("b").shard())));
+        storage.pressure = DiskPressure.NONE;
+        region.awaitCondition(
+                "cutover", () -> region.home.getIndex().generations().size() == 1);
+        region.awaitConvergence();
+    }
+
+    @Test
     void restartsWithABackfillResultThatWasKeptForAPeer() throws IOException {
         region.cutsOver = false;
         region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
