@@ -130,6 +130,14 @@ public final class ShardApplier {
         runNextStep();
     }
 
+    /** Opens the current tick again if a merge has ended. An idle home sends no further tick that would free its inputs. */
+    public void maybeReopenTick() {
+        if (!stepRunning && gap == null && backfill == null && appliedTick != null && writer.hasReplacedSegments()) {
+            currentSnapshot = null;
+            runStep(List.of(), appliedSeqNo, appliedTick);
+        }
+    }
+
     /** Ends the subscription, and passes the position to {@code onStopped} once no task uses the writer. */
     public void stop(Consumer<StreamPosition> onStopped) {
         subscription.close();

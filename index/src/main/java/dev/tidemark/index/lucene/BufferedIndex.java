@@ -22,6 +22,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
@@ -137,16 +138,24 @@ final class BufferedIndex {
         vocabularies = new Vocabularies();
     }
 
-    /** Adopts the result of a flush that has ended, and starts one that is due. It never waits for one. */
-    void maybeFlush() throws IOException {
+    /** Adopts the result of a flush that has ended, and starts one that is due. It never waits for one. Only a flush
+     * opens the result of a merge, so one without changes is due if {@code merged} is true. */
+    void maybeFlush(BooleanSupplier merged) throws IOException {
         if (flush != null && flush.isDone()) {
             awaitFlush();
         }
         if (!hasUnflushedChanges()) {
             bufferStartNanos = System.nanoTime();
+            if (flush == null && merged.getAsBoolean()) {
+                startFlush(true);
+            }
         } else if (flush == null && System.nanoTime() - bufferStartNanos > MAX_BUFFER_AGE_NANOS) {
             startFlush(true);
         }
+    }
+
+    boolean isFlushing() {
+        return flush != null;
     }
 
     /** Returns the reader that keeps the files of {@link #listLeaves} open, without adding a reference. */

@@ -58,6 +58,12 @@ final class LuceneWriter implements ShardWriter {
 
     private final AtomicBoolean destroyed = new AtomicBoolean();
     private final AtomicLong unindexedCount = new AtomicLong();
+    /** The merges that have ended, those before the newest reader was opened, and those in the newest snapshot. */
+    private final AtomicLong finishedMergeCount = new AtomicLong();
+
+    private volatile long openedMergeCount;
+    private volatile long adoptedMergeCount;
+
     private final Object syncLock = new Object();
     private Set<String> syncedFiles = Set.of();
     private volatile @Nullable String unindexedDocumentError;
@@ -95,7 +101,10 @@ final class LuceneWriter implements ShardWriter {
                 schema,
                 mergePolicy,
                 node.getDiskBudget(),
-                this::runTask,
+                (workClass, merge) -> {
+                    runTask(workClass, merge);
+                    finishedMergeCount.incrementAndGet();
+                },
                 segment -> warmSegments(List.of(segment)),
                 failure -> {
                     if (!destroyed.get()) {
@@ -134,6 +143,11 @@ final class LuceneWriter implements ShardWriter {
         snapshot.tryAcquire();
         metrics.refreshDuration().record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
         return snapshot;
+    }
+
+    @Override
+    public boolean hasReplacedSegments() {
+        return finishedMergeCount.get() > adoptedMergeCount;
     }
 
     @Override
@@ -257,7 +271,10 @@ final class LuceneWriter implements ShardWriter {
     private LuceneSnapshot createSnapshot(@Nullable LuceneSnapshot previous) throws IOException {
         BufferedIndex index = getIndex();
         index.makeSearchable();
-        index.maybeFlush();
+        index.maybeFlush(() -> finishedMergeCount.get() > openedMergeCount);
+        if (!index.isFlushing()) {
+            adoptedMergeCount = openedMergeCount;
+        }
         List<LeafReader> leaves = index.listLeaves();
         if (previous != null && previous.getLeaves().equals(leaves)) {
             return previous;
@@ -267,6 +284,7 @@ final class LuceneWriter implements ShardWriter {
     }
 
     private DirectoryReader openReader() throws IOException {
+        openedMergeCount = finishedMergeCount.get();
         DirectoryReader reader = node.getMappingBudget().reserveMappings(DirectoryReader.open(writer));
         try {
             segmentBytes = ShardMergePolicy.sumSegmentBytes(((StandardDirectoryReader) reader).getSegmentInfos());

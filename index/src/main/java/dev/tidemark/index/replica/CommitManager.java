@@ -7,6 +7,7 @@ import dev.tidemark.index.apply.HeldTicks;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.ShardStorage;
+import dev.tidemark.index.store.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -51,6 +52,10 @@ final class CommitManager {
 
     private final List<Commit> obsoleteCommits = new ArrayList<>();
     private final Map<String, Lease> leasesByNode = new HashMap<>();
+    /** The writer's newest snapshot, to which this holds no reference, and whether it has been committed. */
+    private @Nullable Snapshot writerSnapshot;
+
+    private boolean writerSnapshotCommitted;
     private int runningTaskCount;
     private int progressIntervalCount = 1;
     private boolean reachedPoint;
@@ -143,6 +148,12 @@ final class CommitManager {
         });
     }
 
+    /** Notes a snapshot of the writer. At a tick that is committed already, it has the same documents in fewer files. */
+    void observeWriterSnapshot(Snapshot snapshot) {
+        writerSnapshotCommitted &= snapshot.equals(writerSnapshot);
+        writerSnapshot = snapshot;
+    }
+
     /** Commits the newest of {@code heldTicks} at or before the point, once per interval or if {@code urgent}. */
     void maybeCommitPoint(HeldTicks heldTicks, long pointSeqNo, boolean urgent) {
         // The commit from which the replica has caught up may be older than the log that the relays keep (I5).
@@ -153,9 +164,14 @@ final class CommitManager {
         reachedPoint |= reachesPoint;
         HeldTick held = heldTicks.findNewest(pointSeqNo).orElse(null);
         Commit previous = findExactCommit(pointSeqNo).orElse(null);
-        if (held == null || (previous != null && previous.getSeqNo() >= held.getSeqNo())) {
+        if (held == null) {
             return;
         }
+        boolean reopened = !writerSnapshotCommitted && held.snapshot().equals(writerSnapshot);
+        if (previous != null && previous.getSeqNo() >= held.getSeqNo() + (reopened ? 1 : 0)) {
+            return;
+        }
+        writerSnapshotCommitted |= reopened;
         writingPoint = true;
         writeCommit(held.acquireReference(), previous, false, commit -> {
             writingPoint = false;
@@ -219,9 +235,10 @@ final class CommitManager {
      * {@code keepsLeases}, it keeps no other commit for a peer.
      */
     void pruneCommits(long pointSeqNo, boolean keepsLeases) {
-        long baseSeqNo = findExactCommit(pointSeqNo).map(Commit::getSeqNo).orElse(0L);
-        retireCommits(
-                commit -> commit.state().isExact() ? commit.getSeqNo() < baseSeqNo : !commit.equals(commits.getLast()));
+        Commit base = findExactCommit(pointSeqNo).orElse(null);
+        retireCommits(commit -> commit.state().isExact()
+                ? base != null && AGE_ORDER.compare(commit, base) < 0
+                : !commit.equals(commits.getLast()));
         leasesByNode.values().removeIf(lease -> !keepsLeases || loop.getNanoTime() - lease.expiryNanos() >= 0);
         for (Commit commit : List.copyOf(obsoleteCommits)) {
             if (runningTaskCount == 0

@@ -167,7 +167,7 @@ final class Replica {
             commitManager.maybeCommitPoint(
                     heldTicks, Math.min(pointSeqNo, getUnreportedSeqNo() - 1), feed.isRestoring());
             commitManager.maybeScrub(false);
-            feed.update(budget);
+            feed.update(budget, host.getPointHistory().isUnchangedFor(POINT_REPLAY_DELAY));
             maybeReplayPoint(region);
             if (!caughtUp
                     && heldTicks

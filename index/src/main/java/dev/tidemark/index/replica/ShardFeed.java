@@ -111,9 +111,12 @@ final class ShardFeed implements ShardApplier.Owner {
         }
     }
 
-    /** Revises the plan for a replica that is not exact. */
-    void update(RestoreBudget budget) {
+    /** Revises the plan for a replica that is not exact. With {@code idle}, the read point has stopped moving. */
+    void update(RestoreBudget budget, boolean idle) {
         RegionSnapshot region = regionSupplier.get();
+        if (phase instanceof Streaming(ShardApplier applier) && idle) {
+            applier.maybeReopenTick();
+        }
         boolean paused = budget.getDiskPressure() != DiskPressure.NONE && !region.isServed(shard);
         if (phase instanceof Copying(CommitCopy copy)) {
             copy.setPaused(paused);
@@ -215,6 +218,7 @@ final class ShardFeed implements ShardApplier.Owner {
             restoring = false;
             onBackfillResult.accept(held);
         } else {
+            commitManager.observeWriterSnapshot(held.snapshot());
             onSnapshot.accept(held);
         }
     }

@@ -29,6 +29,14 @@ public interface ShardWriter extends AutoCloseable {
      */
     Snapshot openSnapshot() throws IOException;
 
+    /**
+     * Returns, without blocking, whether the last snapshot still uses segments that a merge has replaced. Their files stay
+     * on disk until further calls of {@link #openSnapshot} have adopted the result.
+     */
+    default boolean hasReplacedSegments() {
+        return false;
+    }
+
     /** Ends the writes. Open snapshots stay valid, and can still be committed. */
     @Override
     void close();

@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Layout;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -139,6 +141,32 @@ class LuceneWriterTest {
             assertThat(writer.getUnindexedDocumentError()).contains("more than 2000000 tokens");
             try (Snapshot snapshot = writer.openSnapshot()) {
                 assertThat(snapshot.getDocumentCount()).isOne();
+            }
+        }
+    }
+
+    @Test
+    void snapshotsAdoptMergesWithoutFurtherRecords() throws IOException {
+        try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
+            // Each snapshot of a backfill flushes one segment.
+            while (!writer.hasReplacedSegments()) {
+                writer.applyRecord(generator.createPut(++seqNo, "id-" + seqNo), ShardWriter.Mode.BACKFILL);
+                writer.openSnapshot().close();
+                await().atMost(Duration.ofMinutes(1))
+                        .pollDelay(Duration.ZERO)
+                        .until(() -> Thread.getAllStackTraces().keySet().stream()
+                                .noneMatch(thread -> thread.getName().startsWith("Lucene Merge")));
+            }
+            await().atMost(Duration.ofMinutes(1)).until(() -> {
+                writer.openSnapshot().close();
+                return !writer.hasReplacedSegments();
+            });
+            try (LuceneSnapshot snapshot = (LuceneSnapshot) writer.openSnapshot();
+                    var files = Files.list(writer.getPath())) {
+                assertThat(snapshot.getDocumentCount()).isEqualTo(seqNo);
+                assertThat(snapshot.getLeaves()).hasSizeLessThan((int) seqNo);
+                assertThat(files.filter(file -> file.toString().endsWith(".si")))
+                        .hasSameSizeAs(snapshot.getLeaves());
             }
         }
     }
