@@ -57,6 +57,26 @@ three times capacity in `RegionReadTest`: 6 gateways, 12 nodes that shed at 200 
 The slowest answer took 232 ms. In the second row, the limits of nodes that were not chosen expired, and those nodes then drew every call. A cold cluster
 showed another flaw: a limit near 1 grew too slowly once the nodes became fast. A first round under 50 ms now raises it by 1/2.
 
+### On real processes
+
+[overload.py](read-path/overload.py) runs `terms` with `avg` over 500 equally frequent values: 900,000 documents, two copies of three shards, and six index
+nodes with one search thread each. Three runs each, alternating, on an idle machine with 32 cores. Loads are relative to each version's own capacity. The
+columns also differ in the aggregation code and in the index node's queue.
+
+| | `d27396d` | `f3f851a` |
+| --- | --- | --- |
+| Capacity with 24 clients, searches/s | 42, 52, 53 | 156, 136, 160 |
+| A node paused for 7 s at 30% load: slowest search, ms; none failed | 120, 112, 130 | 43, 89, 67 |
+| The same at 90% load, which is run 6's case: slowest answer, ms | 3,811, 5,774, 6,323 | 538, 455, 712 |
+| ... answered within 500 ms; the new version refuses nearly all others | 13%, 13%, 7% | 69%, 79%, 68% |
+| Three times capacity, first 4 s: answers within 500 ms, as a share of capacity | 7%, 7%, 9% | 110%, **84%**, 98% |
+| ... slowest answer, ms; the client's timeout is 10,000 | 9,988, 9,996, 9,970 | 470, **716**, **649** |
+| The next 8 s: answers within 500 ms | 0%, 0%, 0% | 107%, 114%, 104% |
+| ... slowest answer, ms | 10,001, 10,000, none | 432, 432, 425 |
+
+Shares above 100% mean that the 24 clients underestimated the capacity. Answers exceed 500 ms at the start of an overload, because a node sheds only after a
+second of it. That delay keeps a collection or a burst from costing any search.
+
 ## Where a search's time and CPU go
 
 Separate machines with TLS: 20 million listings, 30,000 writes/s, 36,000 searches/s, 12 index nodes and 12 gateways. Their network runs through
