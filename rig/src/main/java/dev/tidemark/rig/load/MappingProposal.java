@@ -121,8 +121,7 @@ final class MappingProposal {
         if (isId && (file.isCsv() ? !field.values().stream().allMatch(isNumber) : !texts.isEmpty())) {
             return Optional.empty();
         }
-        if (texts.stream().anyMatch(DIGIT_CODE.asMatchPredicate())
-                && texts.stream().noneMatch(text -> text.contains(".") || text.contains(","))) {
+        if (texts.stream().anyMatch(DIGIT_CODE.asMatchPredicate())) {
             return Optional.empty();
         }
         if (!checkAllMatch(field, isNumber, "double")) {

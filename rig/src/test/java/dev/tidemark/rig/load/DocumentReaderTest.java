@@ -188,6 +188,12 @@ class DocumentReaderTest {
     }
 
     @Test
+    void keepsLeadingZerosBesideDecimals() throws IOException {
+        assertThat(readAll("a,code\nx,007\nx,1.50\n"))
+                .containsExactly("{\"a\":\"x\",\"code\":\"007\"}", "{\"a\":\"x\",\"code\":\"1.50\"}");
+    }
+
+    @Test
     void rejectsARowOfTotals() throws IOException {
         assertThat(readAll("title,city,price\nTotal,Oslo,5\nTotal,,5\n"))
                 .containsExactly(
