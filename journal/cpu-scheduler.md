@@ -73,3 +73,14 @@ controls that, and `-XX:CICompilerCount=6`, which shortened the warm-up, made it
 
 The builders stay spread. At the regional peak an index node is two thirds busy, so a third more searches would cost the other copies about 1.3 cores
 each, which is more than the rebuild takes from them now. With two copies it would double their searches. That is an estimate.
+
+## The first whole rebuild failed
+On separate machines (`3b948bb`), a local rebuild from 6 to 12 shards did not cut over in 590 s, filled disks of 25 GB, and stayed stuck after the load had ended.
+The region was already refusing searches before it. The logs and metrics showed four causes:
+
+| observation | change |
+| --- | --- |
+| Builders took from 33 to 540 s. Meanwhile the copies of finished shards indexed live writes on the same nodes, with the CPU of the same class. | A copy only takes its peer's files until every shard is built. |
+| A backfill deferred its merges and ended with 500 to 800 files. All four copies then did those merges, and took up to three minutes to reach the read point. | A backfill merges like any shard. That removed two constants. |
+| A pause for disk space deleted a copy's files, which ended the pause, and the copy began again. | A paused or timed-out copy keeps its complete files. |
+| Idle shards of 5.1 GB took up to 8.2. Only a flush opened a merged segment, and only a new tick caused a commit, so the inputs stayed. | A shard opens and commits the same tick again after a merge. Locally, a shard fell from 124 to 65 MB within 20 s after a load. |
