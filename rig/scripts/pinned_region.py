@@ -45,8 +45,8 @@ def parse_options() -> argparse.Namespace:
     add("--shards", type=int, default=2, help="for 'load': shards; a rebuild doubles them")
     add("--listings", type=int, default=1_500_000, help="for 'load': listings")
     add("--first-port", type=int, default=9500, help="for 'load': the first of 3 loopback ports per node")
-    add("--cores-per-node", type=int, default=2, help="cores of each index node")
-    add("--heap", default="1g", help="heap of each index node")
+    add("--cores-per-node", type=int, default=3, help="cores of each index node")
+    add("--heap", default="1500m", help="heap of each index node")
     add("--java-options", default="", help="further JVM options of the index nodes")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a cluster setting")
     add("--write-rate", type=int, default=2000, help="writes per second")
@@ -239,7 +239,7 @@ def print_report(options: argparse.Namespace, samples: dict[float, dict[str, flo
         values = [float(row[column] or 0) for row in rows]
         maxima = [max(values[start : start + 5]) for start in range(0, len(values), 5)]
         print(f"{column}, highest second of every 5:", *(f"{value:.0f}" for value in maxima))
-    pattern = r" +count|lag |search (  |before|during)|generator delay search|failed|rebuild|CPU|VIOLATION|violations"
+    pattern = r" +count|lag |search (  |before|during)|generator delay search|failed|rebuild:|CPU|VIOLATION|violations"
     print(*(line[:200] for line in lines if re.match(pattern, line)), sep="\n")
     event_seconds = json.loads(lines[-1]).get("rebuild", {}).get("seconds", options.duration)
     measured = list(samples.items())[options.warm_up :]

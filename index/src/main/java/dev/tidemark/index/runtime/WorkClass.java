@@ -2,7 +2,7 @@ package dev.tidemark.index.runtime;
 
 /** The classes of an index node's work, from the highest priority to the lowest. */
 public enum WorkClass {
-    /** The live stream of a serving generation: its records, snapshots, flushes and small merges. */
+    /** The live stream of a serving generation: its records, snapshots, flushes and merges under 512 MB. */
     APPLY,
     /** Searches and document lookups. */
     SEARCH,
