@@ -1,5 +1,9 @@
 package dev.tidemark.cli.differential;
 
+import java.io.IOException;
+import dev.tidemark.core.Json;
+import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.client.RestRequest;
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 
 import tools.jackson.databind.JsonNode;
@@ -11,13 +15,21 @@ import tools.jackson.databind.node.ObjectNode;
  * {@code terms} counts, takes some totals from statistics unless there is a {@code post_filter}, and sometimes skips the wrong documents if it need not count them or can prune by the first
  * sort column. So it gets an equivalent search without those options, while Tidemark gets the original.
  */
-final class ReferenceSearch {
+public final class ReferenceSearch {
     private static final int DEFAULT_TOTAL_HITS_LIMIT = 10_000;
     private static final int SHARD_SIZE = 20_000;
 
     private ReferenceSearch() {}
 
-    static ObjectNode rewriteRequest(String indexName, ObjectNode search) {
+    /** Returns whether {@code actual} is the expected response to {@code search} with the URL query {@code parameters}. */
+public static boolean matchesReference(RestTarget oracle, String indexName, String parameters, String search, JsonNode actual) throws IOException {
+ObjectNode body = (ObjectNode) Json.MAPPER.readTree(search);
+JsonNode expected = oracle.execute(RestRequest.create("POST", "/" + indexName + "/_search" + parameters, rewriteRequest(indexName, body))).parseJson();
+restoreResponse(body, expected);
+return ResponseComparison.findDifference("", expected, actual).isEmpty();
+}
+
+static ObjectNode rewriteRequest(String indexName, ObjectNode search) {
         ObjectNode request = search.deepCopy().put("track_total_hits", true);
         setShardSizes(request);
         request.putIfAbsent("post_filter", createObject("match_all", createObject()));
