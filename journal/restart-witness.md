@@ -32,3 +32,7 @@ when a peer is silent makes that case need a second fault.
 | Three log nodes, two restarts, one old disk, witnesses lost at will | 19,841,673; holds |
 | Five log nodes, one restart | 25,650,623; holds |
 | Without the terms, the acknowledgements, the leader's commits, or the floors of an earlier recovery | violated after 6,288; 134,968; 122,818; 6,875 |
+
+## On a running cluster
+One of three log nodes was killed, and another killed and restarted; one run each, on a loaded machine. Before, a write got 503 after
+its timeout of 45 s. With the witness it was saved 4.8 s after the start.

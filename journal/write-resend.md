@@ -32,3 +32,11 @@ With both fixes it holds for three leaders: 695,717 states with three transmissi
 
 A 429 from the transport says nothing about earlier transmissions. So once one is unconfirmed, the gateway accepts a
 refusal only as a result of the leader's deduplicator, and resends after any other failure.
+
+## On a running cluster
+Three nodes on a loaded machine, 32 clients on a surviving gateway, each writing its own document; one run each.
+
+| event | before | after |
+| --- | --- | --- |
+| SIGKILL of the leader | 32 of 5,785 writes got 503, and one of those was saved | 0 of 4,555 failed, and no version was skipped |
+| SIGTERM of the leader | not run | 0 of 8,178 |
