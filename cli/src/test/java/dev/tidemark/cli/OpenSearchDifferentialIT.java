@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.cli.differential.ReferenceSearch;
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.tidemark.cli.differential.DifferentialDocuments;
 import dev.tidemark.cli.differential.DifferentialSearches;
 import dev.tidemark.cli.differential.GeneratedComparison;
 import dev.tidemark.cli.differential.RandomJson;
+import dev.tidemark.cli.differential.ReferenceSearch;
 import dev.tidemark.cli.differential.ResponseComparison;
 import dev.tidemark.core.Json;
 import dev.tidemark.rig.audit.DiskFaults;
@@ -351,12 +351,15 @@ class OpenSearchDifferentialIT {
         RestResponse actual = tidemark.execute(RestRequest.create(method, path, body));
         RestResponse expected = pending.join();
         report.countRequest(kind + (expected.isSuccessful() ? "" : " (error)"));
-        Optional<String> bodyDifference = ResponseComparison.findDifference("", expected.parseJson(), actual.parseJson());
-if (bodyDifference.isPresent() && actual.isSuccessful() && isReferenceResponse(kind, path, body, actual.parseJson())) {
-report.countRequest("wrong shortcut of OpenSearch");
-return actual.parseJson();
-}
-bodyDifference
+        Optional<String> bodyDifference =
+                ResponseComparison.findDifference("", expected.parseJson(), actual.parseJson());
+        if (bodyDifference.isPresent()
+                && actual.isSuccessful()
+                && isReferenceResponse(kind, path, body, actual.parseJson())) {
+            report.countRequest("wrong shortcut of OpenSearch");
+            return actual.parseJson();
+        }
+        bodyDifference
                 .or(() -> Optional.of("status").filter(_ -> expected.status() != actual.status()))
                 .ifPresent(difference -> report.addDifference(difference + " <- " + method + " " + path + " "
                         + body.substring(0, Math.min(body.length(), 2000)).replace("\n", "\\n")
@@ -366,20 +369,29 @@ bodyDifference
     }
 
     /** Depending on the timing of its shards, OpenSearch sometimes skips the best hit of a sorted search. */
-private boolean isReferenceResponse(String kind, String path, String body, JsonNode actual) throws IOException {
-String indexName = path.split("/", -1)[1];
-String parameters = path.contains("?") ? path.substring(path.indexOf('?')) : "";
-if (!kind.equals("msearch")) { return kind.startsWith("search") && ReferenceSearch.matchesReference(oracle, indexName, parameters, body, actual); }
-List<String> lines = body.lines().toList();
-boolean matches = true;
-for (int i = 0; i < lines.size(); i += 2) {
-ObjectNode response = (ObjectNode) actual.required("responses").required(i / 2);
-matches &= response.remove("status").asInt() == 200 && ReferenceSearch.matchesReference(oracle, Json.MAPPER.readTree(lines.get(i)).path("index").asString(indexName), parameters, lines.get(i + 1), response);
-}
-return matches;
-}
+    private boolean isReferenceResponse(String kind, String path, String body, JsonNode actual) throws IOException {
+        String indexName = path.split("/", -1)[1];
+        String parameters = path.contains("?") ? path.substring(path.indexOf('?')) : "";
+        if (!kind.equals("msearch")) {
+            return kind.startsWith("search")
+                    && ReferenceSearch.matchesReference(oracle, indexName, parameters, body, actual);
+        }
+        List<String> lines = body.lines().toList();
+        boolean matches = true;
+        for (int i = 0; i < lines.size(); i += 2) {
+            ObjectNode response = (ObjectNode) actual.required("responses").required(i / 2);
+            matches &= response.remove("status").asInt() == 200
+                    && ReferenceSearch.matchesReference(
+                            oracle,
+                            Json.MAPPER.readTree(lines.get(i)).path("index").asString(indexName),
+                            parameters,
+                            lines.get(i + 1),
+                            response);
+        }
+        return matches;
+    }
 
-private static String readResource(String name) throws IOException {
+    private static String readResource(String name) throws IOException {
         try (InputStream input = OpenSearchDifferentialIT.class.getResourceAsStream("/differential/" + name)) {
             return new String(input.readAllBytes(), StandardCharsets.UTF_8);
         }

@@ -1,11 +1,11 @@
 package dev.tidemark.cli.differential;
 
-import java.io.IOException;
-import dev.tidemark.core.Json;
-import dev.tidemark.rig.client.RestTarget;
-import dev.tidemark.rig.client.RestRequest;
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 
+import dev.tidemark.core.Json;
+import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.rig.client.RestTarget;
+import java.io.IOException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,14 +22,17 @@ public final class ReferenceSearch {
     private ReferenceSearch() {}
 
     /** Returns whether {@code actual} is the expected response to {@code search} with the URL query {@code parameters}. */
-public static boolean matchesReference(RestTarget oracle, String indexName, String parameters, String search, JsonNode actual) throws IOException {
-ObjectNode body = (ObjectNode) Json.MAPPER.readTree(search);
-JsonNode expected = oracle.execute(RestRequest.create("POST", "/" + indexName + "/_search" + parameters, rewriteRequest(indexName, body))).parseJson();
-restoreResponse(body, expected);
-return ResponseComparison.findDifference("", expected, actual).isEmpty();
-}
+    public static boolean matchesReference(
+            RestTarget oracle, String indexName, String parameters, String search, JsonNode actual) throws IOException {
+        ObjectNode body = (ObjectNode) Json.MAPPER.readTree(search);
+        JsonNode expected = oracle.execute(RestRequest.create(
+                        "POST", "/" + indexName + "/_search" + parameters, rewriteRequest(indexName, body)))
+                .parseJson();
+        restoreResponse(body, expected);
+        return ResponseComparison.findDifference("", expected, actual).isEmpty();
+    }
 
-static ObjectNode rewriteRequest(String indexName, ObjectNode search) {
+    static ObjectNode rewriteRequest(String indexName, ObjectNode search) {
         ObjectNode request = search.deepCopy().put("track_total_hits", true);
         setShardSizes(request);
         request.putIfAbsent("post_filter", createObject("match_all", createObject()));
