@@ -40,3 +40,11 @@ Three nodes on a loaded machine, 32 clients on a surviving gateway, each writing
 | --- | --- | --- |
 | SIGKILL of the leader | 32 of 5,785 writes got 503, and one of those was saved | 0 of 4,555 failed, and no version was skipped |
 | SIGTERM of the leader | not run | 0 of 8,178 |
+
+A gateway used to wait 1 s for an unresponsive leader, because giving up meant a 503. It now waits 300 ms. The slowest write
+while the leader was paused, in four pauses of two clusters that ran side by side; the first pause met uncompiled code:
+
+| wait | slowest write, ms |
+| --- | --- |
+| 1 s | 1,300; 1,492; 1,219; 1,192 |
+| 300 ms | 1,457; 789; 693; 663 |

@@ -14,6 +14,9 @@ public interface HomeClient {
      */
     int NOT_LEADER_STATUS = 421;
 
+    /** Marks a request whose caller can resolve an unknown outcome, so that it need not wait long for an unresponsive leader. */
+    interface Resendable {}
+
     /**
      * Finds the leader and calls it. The request is sent again only if it certainly was not executed, or if {@code
      * idempotent}. Fails with the leader's {@code ApiException}, or with status 503 or 504 if the outcome is unknown.

@@ -24,6 +24,9 @@ public final class RoutingHomeClient implements HomeClient {
     /** A request that cannot be resent outlasts a short pause of the leader, such as a garbage collection. */
     private static final Duration WRITE_HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
 
+    /** With the time that the heartbeats take to notice, this is about one election. */
+    private static final Duration RESEND_HEARTBEAT_TIMEOUT = Duration.ofMillis(300);
+
     /** No heartbeat covers a routed call, so a node that has not answered for this long stops being the presumed leader. */
     private static final Duration ROUTED_RESPONSE_TIMEOUT = Duration.ofMillis(1500);
 
@@ -150,8 +153,10 @@ public final class RoutingHomeClient implements HomeClient {
 
         private CompletableFuture<R> watchAttempt(CompletableFuture<R> attempt, Address target) {
             if (target.via().isEmpty()) {
+                Duration heartbeatTimeout =
+                        request instanceof Resendable ? RESEND_HEARTBEAT_TIMEOUT : WRITE_HEARTBEAT_TIMEOUT;
                 return WatchedCall.watchNode(
-                        context, target.node(), idempotent ? Duration.ZERO : WRITE_HEARTBEAT_TIMEOUT, attempt);
+                        context, target.node(), idempotent ? Duration.ZERO : heartbeatTimeout, attempt);
             }
             EventLoop.Timer timer = context.loop().schedule(ROUTED_RESPONSE_TIMEOUT, () -> skipNode(target.node()));
             attempt.whenComplete((_, _) -> timer.cancel());

@@ -1,5 +1,6 @@
 package dev.tidemark.home.api;
 
+import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record WriteRequest(
         List<WriteOperation> operations,
         boolean tickRequested,
-        @Nullable WriteDelivery delivery) implements Request<WriteResponse> {
+        @Nullable WriteDelivery delivery) implements Request<WriteResponse>, HomeClient.Resendable {
     public WriteRequest(List<WriteOperation> operations) {
         this(operations, false);
     }
