@@ -97,6 +97,27 @@ class AggregationsTest {
     }
 
     @Test
+    void countsDaysInSegmentsThatAreSortedByDate() throws IOException {
+        List<Put> puts = IntStream.range(0, 9 * 1440)
+                .mapToObj(minute -> new Put(
+                        minute + 1, 1, "id" + minute, 1, ("{\"created\": " + minute * 60_000L + "}").getBytes(UTF_8)))
+                .toList();
+        String definition = """
+                {'settings': {'number_of_shards': 1, 'sort.field': 'created', 'sort.order': 'desc'},
+                 'mappings': {'properties': {'created': {'type': 'date', 'format': 'epoch_millis'}}}}""";
+        try (SearchFixture sorted = new SearchFixture(definition, puts, 1, Map.of())) {
+            // The later searches read the copy of the field.
+            for (int i = 0; i < 20; i++) {
+                JsonNode result = sorted.executeSearch(
+                        "{'aggs': {'a': {'date_histogram': {'field': 'created', 'calendar_interval': 'day', 'min_doc_count': %d}}}}"
+                                .formatted(i));
+
+                assertThat(result.findValuesAsString("doc_count")).hasSize(9).containsOnly("1440");
+            }
+        }
+    }
+
+    @Test
     void countsEquallyFrequentTermsInOneRound() throws IOException {
         List<Put> puts = IntStream.range(0, 20_000)
                 .mapToObj(i -> new Put(i + 1, 1, "id" + i, 1, ("{\"brand\": " + i % 500 + "}").getBytes(UTF_8)))

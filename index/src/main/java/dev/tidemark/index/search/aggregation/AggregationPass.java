@@ -139,6 +139,9 @@ public final class AggregationPass {
                 deleted.collectBlock(segment, block, matchCount);
             }
         }
+        if (deleted != null) {
+            deleted.finishSegment();
+        }
         return deleted;
     }
 
@@ -186,8 +189,7 @@ public final class AggregationPass {
 
         private void flushBlock() throws IOException {
             if (target == null) {
-                long expectedMatchCount =
-                        (long) blockLength * segment.getReader().maxDoc() / (block[blockLength - 1] + 1);
+                long expectedMatchCount = RowBlock.estimateMatchCount(block, blockLength, segment.getMaxDoc());
                 target = key != null && blockLength == block.length && expectedMatchCount >= MIN_CACHED_MATCH_COUNT
                         ? totals.createEmptyCopy()
                         : totals;
@@ -201,10 +203,11 @@ public final class AggregationPass {
             if (blockLength > 0) {
                 flushBlock();
             }
-            if (key != null && target != null && !target.equals(totals)) {
-                storeResults(key, target);
-            } else if (target != null) {
-                totals.finishSegment();
+            if (target != null) {
+                target.finishSegment();
+                if (key != null && !target.equals(totals)) {
+                    storeResults(key, target);
+                }
             }
         }
 

@@ -17,7 +17,7 @@ sealed interface Aggregator permits MetricAggregator, CountAggregator, BucketAgg
     void collectBlock(CachedSegment segment, int[] docIds, int @Nullable [] parents, int count) throws IOException;
 
     /** Must follow the last block of a segment. */
-    void finishSegment();
+    void finishSegment() throws IOException;
 
     /** This and the next two methods need {@link Aggregation#isCacheable}. */
     default SegmentResult saveResult() {

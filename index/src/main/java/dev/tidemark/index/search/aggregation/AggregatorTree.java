@@ -47,8 +47,10 @@ final class AggregatorTree {
         docCount += count;
     }
 
-    void finishSegment() {
-        aggregators.forEach(Aggregator::finishSegment);
+    void finishSegment() throws IOException {
+        for (Aggregator aggregator : aggregators) {
+            aggregator.finishSegment();
+        }
     }
 
     List<SegmentResult> saveResults() {

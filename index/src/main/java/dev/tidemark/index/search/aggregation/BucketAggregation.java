@@ -22,6 +22,11 @@ abstract sealed class BucketAggregation extends Aggregation
     interface KeyReader {
         /** Adds each distinct key of each of the first {@code count} {@code docIds} to the empty {@code keys}. */
         void readKeys(int[] docIds, int count, RowBlock keys) throws IOException;
+
+        /** Returns a cheaper way to count about {@code matchCount} documents by key, if there is one. */
+        default @Nullable OrdinalCounter createCounter(long matchCount) {
+            return null;
+        }
     }
 
     /** The keys of one search, which mean the same in every segment. */

@@ -20,6 +20,9 @@ final class BucketAggregator implements Aggregator {
     private long[] docCounts = new long[0];
     private BucketAggregation.@Nullable KeyReader reader;
 
+    /** Counts the current segment's blocks that are entirely in parent 0. */
+    private @Nullable OrdinalCounter counter;
+
     // The arguments of the running call of collectBlock.
     private @Nullable CachedSegment segment;
     private int[] blockDocIds = new int[0];
@@ -43,6 +46,13 @@ final class BucketAggregator implements Aggregator {
             throws IOException {
         if (reader == null) {
             reader = keySource.openSegment(blockSegment);
+            counter = parents == null && children.isEmpty()
+                    ? reader.createCounter(RowBlock.estimateMatchCount(docIds, count, blockSegment.getMaxDoc()))
+                    : null;
+        }
+        if (counter != null && parents == null) {
+            counter.countDocuments(docIds, count, keys.values);
+            return;
         }
         segment = blockSegment;
         blockDocIds = docIds;
@@ -55,6 +65,13 @@ final class BucketAggregator implements Aggregator {
         // One document can be in very many buckets.
         tree.context.checkDeadline();
         int count = keys.count;
+        if (blockParents == null
+                && children.isEmpty()
+                && Arrays.equals(keys.values, 0, count - 1, keys.values, 1, count)) {
+            assignOrdinals(null, keys.values, 1, ordinals);
+            docCounts[ordinals[0]] += count;
+            return;
+        }
         assignOrdinals(blockParents == null ? null : selectRows(blockParents), keys.values, count, ordinals);
         boolean singleBucket = table.bucketCount == 1;
         if (singleBucket) {
@@ -93,9 +110,15 @@ final class BucketAggregator implements Aggregator {
     }
 
     @Override
-    public void finishSegment() {
+    public void finishSegment() throws IOException {
+        if (counter != null) {
+            addResult(counter.createResult(), new int[1]);
+        }
         reader = null;
-        children.forEach(Aggregator::finishSegment);
+        counter = null;
+        for (Aggregator child : children) {
+            child.finishSegment();
+        }
     }
 
     @Override

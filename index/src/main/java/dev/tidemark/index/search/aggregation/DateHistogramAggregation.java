@@ -2,6 +2,7 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.HeapColumn;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -75,7 +76,11 @@ final class DateHistogramAggregation extends BucketAggregation {
     private KeyReader openSegment(CachedSegment segment, RoundingCache cache) throws IOException {
         ValueReader reader = input.openReader(segment);
         if (reader.isSingleValued() && hardBounds.min() == Long.MIN_VALUE && hardBounds.max() == Long.MAX_VALUE) {
+            HeapColumn column = reader.getColumn();
             return (docIds, count, keys) -> {
+                if (column != null && column.isMonotonic() && tryFillKeys(column, docIds, count, cache, keys)) {
+                    return;
+                }
                 reader.readBlock(docIds, count, keys);
                 for (int i = 0; i < keys.count; i++) {
                     keys.values[i] = cache.roundDown(keys.values[i]);
@@ -95,6 +100,22 @@ final class DateHistogramAggregation extends BucketAggregation {
                 }
             }
         };
+    }
+
+    /** In a segment that is sorted by the field, a block's first and last document can show that all have one key. */
+    private boolean tryFillKeys(HeapColumn column, int[] docIds, int count, RoundingCache cache, RowBlock keys) {
+        long first = column.readValue(docIds[0], 0);
+        long last = column.readValue(docIds[count - 1], 0);
+        long key = cache.roundDown(first);
+        if (key != cache.roundDown(last) || !rounding.isWithinOneBucket(Math.min(first, last), Math.max(first, last))) {
+            return false;
+        }
+        for (int row = 0; row < count; row++) {
+            keys.rows[row] = row;
+        }
+        Arrays.fill(keys.values, 0, count, key);
+        keys.count = count;
+        return true;
     }
 
     @Override

@@ -18,6 +18,11 @@ final class RowBlock {
         this.consumer = consumer;
     }
 
+    /** Extrapolates from the first {@code count} {@code docIds} of a segment with {@code maxDoc} documents. */
+    static long estimateMatchCount(int[] docIds, int count, int maxDoc) {
+        return (long) count * maxDoc / (docIds[count - 1] + 1);
+    }
+
     void addValue(int row, long value) throws IOException {
         if (count == CAPACITY) {
             flushValues();

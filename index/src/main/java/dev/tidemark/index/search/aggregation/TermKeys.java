@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.HeapColumn;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -28,6 +29,7 @@ final class TermKeys implements BucketAggregation.KeySource {
 
     private static final long MAX_CACHED_BYTES = FixedPool.TERM_KEYS.getBytes();
     private static final int ENTRY_OVERHEAD_BYTES = 256;
+    private static final int MAX_COUNTED_TERM_COUNT = 1 << 14;
     private static final long MISSING_ORDINAL = -1;
 
     /** By ordinal, one more than the term's number, or 0. Racing threads fill an array on demand, with equal values. */
@@ -81,9 +83,24 @@ final class TermKeys implements BucketAggregation.KeySource {
         ValueReader reader = new ValueReader(segment, fieldName, true, missingKey == null ? null : MISSING_ORDINAL);
         Dictionary dictionary = new Dictionary(segment.getReader());
         if (reader.isSingleValued()) {
-            return (docIds, count, keys) -> {
-                reader.readBlock(docIds, count, keys);
-                dictionary.convertOrdinals(keys.values, keys.count);
+            HeapColumn column = reader.getColumn();
+            return new BucketAggregation.KeyReader() {
+                @Override
+                public void readKeys(int[] docIds, int count, RowBlock keys) throws IOException {
+                    reader.readBlock(docIds, count, keys);
+                    dictionary.convertOrdinals(keys.values, keys.count);
+                }
+
+                @Override
+                public @Nullable OrdinalCounter createCounter(long matchCount) {
+                    int termCount = dictionary.numbers.length;
+                    return column != null
+                                    && missingKey == null
+                                    && termCount > 0
+                                    && termCount <= Math.min(MAX_COUNTED_TERM_COUNT, matchCount / 2)
+                            ? new OrdinalCounter(column, termCount, dictionary::convertOrdinals)
+                            : null;
+                }
             };
         }
         return (docIds, count, keys) -> {

@@ -37,6 +37,11 @@ final class ValueReader {
                 : DocValues.unwrapSingleton(ordinals) != null;
     }
 
+    @Nullable
+    HeapColumn getColumn() {
+        return column;
+    }
+
     boolean isSingleValued() {
         return singleValued;
     }

@@ -206,6 +206,11 @@ public final class HeapColumn implements FieldCopy {
         }
     }
 
+    /** Returns true only if every document has a value, and the values never rise or never fall with the doc id. */
+    public boolean isMonotonic() {
+        return samples.length > 0;
+    }
+
     public boolean hasValue(int docId) {
         return dense || readCode(docId) != 0;
     }
