@@ -67,4 +67,4 @@ rewritten. The cause is `MinAggregator`, which terminates collection for an unma
 
 ## Not done
 
-Caching and a faster executor came later; see [search-speed.md](search-speed.md). Scores still depend on when each replica merges away its deleted documents.
+Caching and a faster executor came later; see [batch-executor.md](batch-executor.md) and [live-statistics.md](live-statistics.md).

@@ -1,5 +1,7 @@
 # Search speed
 
+The executor for conjunctions and the heap copies of postings have been replaced; see [batch-executor.md](batch-executor.md).
+
 ## The problem
 
 A search cost about 3.2 ms of CPU on 2 million listings. T9 needs a fifth of OpenSearch's 2,500 to 2,800 µs.

@@ -287,15 +287,22 @@ public final class HeapColumn implements FieldCopy {
     }
 
     private void decideRelations(
-            int[] docIds, int count, long lowestCode, long highestCode, int[] relations, long[] indexes) {
+            int[] docIds, int count, long lowestCode, long highestCode, int[] relations, long[] buffer) {
         int undecidedCount = 0;
         for (int i = 0; i < count; i++) {
-            indexes[undecidedCount] = i;
+            buffer[undecidedCount] = docIds[i];
             undecidedCount += relations[i] / ColumnSketch.UNDECIDED;
         }
         for (int i = 0; i < undecidedCount; i++) {
-            int index = (int) indexes[i];
-            relations[index] = testRange(readCode(docIds[index]), lowestCode, highestCode);
+            buffer[i] = readCode((int) buffer[i]);
+        }
+        for (int i = 0; i < undecidedCount; i++) {
+            buffer[i] = testRange(buffer[i], lowestCode, highestCode);
+        }
+        for (int i = 0, next = 0; i < count; i++) {
+            int undecided = relations[i] / ColumnSketch.UNDECIDED;
+            relations[i] = (relations[i] & ColumnSketch.INSIDE) | (undecided & (int) buffer[next]);
+            next += undecided;
         }
     }
 
