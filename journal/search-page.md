@@ -23,3 +23,34 @@ Wrong guesses, found by random requests against OpenSearch 3.5:
 
 Scrolling was not planned, because elasticdump has a `--searchAfter` mode. In version 6.131.1 that mode sends a `pit`
 without an id, and with `--pit` a path that repeats the index name, so only its scroll mode can work.
+
+## Timings
+
+[search-page-timings.py](search-page-timings.py) sends the same requests alternately to one OpenSearch 3.5 node and to a
+local region, one at a time, for a second after a second of warm-up. The index has one shard of synthetic listings, and no
+writes. The figures are median latencies in milliseconds on 32 virtual EPYC cores. They include about 3 ms of client and
+wake-up time, and the JVMs were barely warm, so they reveal cliffs but not small differences.
+
+| feature | 10,000 documents: OpenSearch | Tidemark | 1,000,000: OpenSearch | Tidemark |
+| --- | --- | --- | --- | --- |
+| `match` | 5.46 | 3.78 | 4.00 | 2.98 |
+| `function_score` | 4.81 | 3.96 | 9.06 | 5.66 |
+| `dis_max` | 4.79 | 4.01 | 4.90 | 3.28 |
+| `boosting` | 4.34 | 3.79 | 4.94 | 3.32 |
+| `fuzziness` | 9.88 | 8.90 | 17.63 | 21.78 |
+| `phrase_prefix` | 4.15 | 3.97 | 4.32 | 4.46 |
+| `bool_prefix` | 4.53 | 3.71 | 4.80 | 3.78 |
+| `query_string` | 4.35 | 3.59 | 5.36 | 3.32 |
+| `bounding_box` | 4.02 | 3.38 | 4.23 | 3.15 |
+| `min_score` | 3.90 | 3.57 | 3.75 | 2.90 |
+| `collapse` | 4.01 | 4.47 | 4.29 | 3.91 |
+| `highlight` | 5.59 | 5.03 | 5.01 | 4.12 |
+| `docvalue_fields` | 3.77 | 3.65 | 3.67 | 2.88 |
+| `suggest` | 5.04 | 7.58 | 5.29 | 15.36 |
+| `cardinality` | 4.58 | 3.81 | 7.31 | 6.70 |
+| `value_count` | 3.55 | 3.04 | 4.38 | 3.28 |
+| `date_histogram` | 5.05 | 4.16 | 6.33 | 5.51 |
+| `date_range` | 4.53 | 4.04 | 5.37 | 3.98 |
+| `top_hits` | 7.87 | 8.59 | 12.91 | 9.94 |
+
+That was one run, of commit 5de964f. The suggester listed similar terms even for a word that exists, which it no longer does.
