@@ -24,6 +24,9 @@ Wrong guesses, found by random requests against OpenSearch 3.5:
 Scrolling was not planned, because elasticdump has a `--searchAfter` mode. In version 6.131.1 that mode sends a `pit`
 without an id, and with `--pit` a path that repeats the index name, so only its scroll mode can work.
 
+Highlighting first checked the deadline only between matches. A phrase of 1,000 repeated words in a document of 1 MB then
+held search threads for minutes, because Lucene collects all spans before it returns the first.
+
 ## Timings
 
 [search-page-timings.py](search-page-timings.py) sends the same requests alternately to one OpenSearch 3.5 node and to a

@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.search;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -27,11 +28,14 @@ import tools.jackson.databind.util.RawValue;
 
 /** Runs the searches from which one response is composed, at one read point. Their bytes count against its limits. */
 record SubSearches(
-        Search parent, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) {
+        Search parent, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount, long startMillis) {
     /** An upper bound for a JSON tree of a response, in which keys are shared. */
     private static final int HEAP_BYTES_PER_BYTE = 16;
 
-    Schema getSchema() {
+    /** The timeout starts now, so that it excludes the wait for a fresh read point. */
+SubSearches(Search parent, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) { this(parent, task, session, limits, responseByteCount, task.getElapsedMillis()); }
+
+Schema getSchema() {
         return Schema.of(session.getActiveGeneration(getIndex()).layout());
     }
 
@@ -39,7 +43,10 @@ record SubSearches(
     private long getRemainingMillis() {
         Duration requested = SearchDefinition.readTimeout(
                 new JsonObjectReader(parent.body(), "search", "parsing_exception"), limits);
-        return Math.max(0, Math.min(requested.toMillis(), limits.timeout().toMillis()) - task.getElapsedMillis());
+        long timeoutMillis = Math.min(requested.toMillis(), limits.timeout().toMillis());
+long remainingMillis = timeoutMillis - (task.getElapsedMillis() - startMillis);
+if (remainingMillis <= 0) { throw new ApiException(504, "timeout_exception", "the search exceeded its timeout of " + timeoutMillis + " ms"); }
+return remainingMillis;
     }
 
     private IndexMetadata getIndex() {

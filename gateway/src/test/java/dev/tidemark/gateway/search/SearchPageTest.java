@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.search;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -60,6 +61,15 @@ class SearchPageTest {
     }
 
     @Test
+void stopsHighlightingARepetitivePhraseAtTheTimeout() throws IOException {
+try (SmallIndex repetitive = new SmallIndex("'number_of_shards': 1", PROPERTIES, "{'title': '" + "x y ".repeat(50_000) + "'}")) {
+String phrase = "{'match_phrase': {'title': '" + "x y ".repeat(500) + "'}}";
+assertThat(repetitive.fixture.startSearch("{'timeout': '2s', 'highlight': {'fields': {'title': {}}, 'highlight_query': " + phrase + "}}").thenApply(ReadResponse::status))
+.succeedsWithin(Duration.ofSeconds(8)).isEqualTo(504);
+}
+}
+
+@Test
     void returnsDocValuesInsteadOfTheSource() {
         assertResult(
                 "{'query': {'ids': {'values': 1}}, 'stored_fields': [], 'docvalue_fields': ['br*', {'field': 'created', 'format': 'yyyy'}]}",

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * with repeated terms can take seconds in one document, so it checks the deadline among the positions.
  */
 final class CachedReader extends FilterLeafReader {
-    private static final int POSITIONS_PER_CHECK = 64;
+    
 
     private final Runnable deadlineCheck;
     private final CachedSegment segment;
@@ -23,7 +23,7 @@ final class CachedReader extends FilterLeafReader {
     /** A term's state is valid only for the same terms, although a copy may be built or dropped meanwhile. */
     private final Map<String, Terms> termsByField = new HashMap<>();
 
-    private int positionCount;
+    
 
     CachedReader(CachedSegment segment, Runnable deadlineCheck) {
         super(segment.getReader());
@@ -36,7 +36,7 @@ final class CachedReader extends FilterLeafReader {
         Terms terms = termsByField.get(fieldName);
         Terms uncached = terms == null ? super.terms(fieldName) : null;
         if (uncached != null) {
-            Terms checking = replaceIterator(uncached, () -> new CheckingTermsEnum(uncached.iterator()));
+            Terms checking = new InterruptibleTerms(uncached, deadlineCheck);
             CachedPostings cached = segment.findPostings(fieldName);
             terms = cached == null ? checking : replaceIterator(uncached, () -> new CachedTermsEnum(cached, checking));
             termsByField.put(fieldName, terms);
@@ -61,24 +61,5 @@ final class CachedReader extends FilterLeafReader {
     @Override
     public @Nullable CacheHelper getReaderCacheHelper() {
         return null;
-    }
-
-    private final class CheckingTermsEnum extends FilterTermsEnum {
-        CheckingTermsEnum(TermsEnum terms) {
-            super(terms);
-        }
-
-        @Override
-        public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
-            return new FilterPostingsEnum(in.postings(null, flags)) {
-                @Override
-                public int nextPosition() throws IOException {
-                    if (++positionCount % POSITIONS_PER_CHECK == 0) {
-                        deadlineCheck.run();
-                    }
-                    return in.nextPosition();
-                }
-            };
-        }
     }
 }

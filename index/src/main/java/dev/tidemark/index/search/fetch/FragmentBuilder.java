@@ -1,5 +1,12 @@
 package dev.tidemark.index.search.fetch;
 
+import org.apache.lucene.index.FilterLeafReader;
+import dev.tidemark.index.search.cache.InterruptibleTerms;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.search.uhighlight.MemoryIndexOffsetStrategy;
+import org.apache.lucene.analysis.Analyzer;
+import org.jspecify.annotations.Nullable;
+import org.apache.lucene.index.LeafReader;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.KeywordMapping;
@@ -29,6 +36,9 @@ final class FragmentBuilder {
     private final boolean wholeValues;
     private final FieldOffsetStrategy matchFinder;
 
+/** That of the running call. */
+private Runnable deadlineCheck = () -> {};
+
     /** Bounds the time and the output of one hit's highlighting. */
     static final class Budget {
         private static final int MAX_CHARACTER_COUNT = 4 << 20;
@@ -56,11 +66,39 @@ final class FragmentBuilder {
             super(builder);
         }
 
-        FieldOffsetStrategy createStrategy(String fieldName, Query query) {
+        FieldOffsetStrategy createStrategy(String fieldName, Query query, Runnable deadlineCheck) {
             UHComponents components = getHighlightComponents(fieldName, query, extractTerms(query));
-            return getOffsetStrategy(getOptimizedOffsetSource(components), components);
-        }
-    }
+            return components.phraseHelper().hasPositionSensitivity() ? new PhraseStrategy(components, getIndexAnalyzer(), deadlineCheck) : getOffsetStrategy(getOptimizedOffsetSource(components), components);
+}
+}
+
+/** Matches phrases in an index of the text, and checks the deadline meanwhile. */
+private static final class PhraseStrategy extends MemoryIndexOffsetStrategy {
+private final Runnable deadlineCheck;
+
+PhraseStrategy(UHComponents queryComponents, Analyzer indexAnalyzer, Runnable deadlineCheck) {
+super(queryComponents, indexAnalyzer);
+this.deadlineCheck = deadlineCheck;
+}
+
+@Override
+protected OffsetsEnum createOffsetsEnumFromReader(LeafReader reader, int docId) throws IOException {
+LeafReader interruptible = new FilterLeafReader(reader) {
+@Override
+public @Nullable Terms terms(String fieldName) throws IOException {
+Terms terms = in.terms(fieldName);
+return terms == null ? null : new InterruptibleTerms(terms, deadlineCheck);
+}
+
+@Override
+public @Nullable CacheHelper getCoreCacheHelper() { return null; }
+
+@Override
+public @Nullable CacheHelper getReaderCacheHelper() { return null; }
+};
+return super.createOffsetsEnumFromReader(interruptible, docId);
+}
+}
 
     FragmentBuilder(Schema schema, FieldMapping field, Query query, HighlightOptions options) {
         this.options = options;
@@ -71,7 +109,7 @@ final class FragmentBuilder {
                         .withFieldMatcher(name -> options.requireFieldMatch()
                                 ? name.equals(field.getName())
                                 : schema.findMapping(name) != null))
-                .createStrategy(field.getName(), query);
+                .createStrategy(field.getName(), query, () -> deadlineCheck.run());
     }
 
     List<String> buildFragments(List<String> values, Budget budget) {
@@ -79,9 +117,10 @@ final class FragmentBuilder {
         if (text.isEmpty()) {
             return List.of();
         }
-        budget.deadlineCheck.run();
-        PassageBoundaries boundaries = new PassageBoundaries(text, wholeValues, options.fragmentSize());
-        List<Passage> passages = findPassages(text, boundaries, budget);
+        deadlineCheck = budget.deadlineCheck;
+deadlineCheck.run();
+PassageBoundaries boundaries = new PassageBoundaries(text, wholeValues, options.fragmentSize());
+        List<Passage> passages = findPassages(text, boundaries);
         if (passages.isEmpty() && options.noMatchSize() > 0) {
             return List.of(formatPassage(text, boundaries.createLeadingPassage(options.noMatchSize()), budget));
         }
@@ -95,11 +134,11 @@ final class FragmentBuilder {
                 .toList();
     }
 
-    private List<Passage> findPassages(String text, PassageBoundaries boundaries, Budget budget) {
+    private List<Passage> findPassages(String text, PassageBoundaries boundaries) {
         List<Passage> passages = new ArrayList<>();
         try (OffsetsEnum matches = matchFinder.getOffsetsEnum(null, -1, text)) {
             while (matches.nextPosition() && matches.startOffset() < text.length()) {
-                budget.deadlineCheck.run();
+                deadlineCheck.run();
                 if (passages.isEmpty()
                         || matches.startOffset() >= passages.getLast().getEndOffset()) {
                     passages.add(boundaries.createPassage(matches.startOffset(), matches.endOffset()));
