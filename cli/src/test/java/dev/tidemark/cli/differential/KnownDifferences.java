@@ -42,6 +42,18 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                     && index.getDefinition().toString().contains("synonym")) {
                 return Optional.of("phrase with synonyms on a field without positions");
             }
+            if (responses.expected().at("/hits/hits").isEmpty()
+                    && responses
+                            .actual()
+                            .at("/error/reason")
+                            .asString("")
+                            .equals("field ["
+                                    + responses
+                                            .request()
+                                            .at("/docvalue_fields/0")
+                                            .asString("") + "] has no doc values")) {
+                return Optional.of("docvalue_fields without doc values, and without hits");
+            }
             return Optional.of("invalid clause beside one that matches nothing")
                     .filter(_ -> hasRejectedClause(responses));
         }
@@ -102,6 +114,10 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         String difference = responses.findDifference().orElseThrow();
         if (difference.matches(".*: expected \".*-\\d+\\.\\d{1,3}(-.*)?\", got .*")) {
             return Optional.of("negative, fractional epoch_second");
+        }
+        if (difference.matches("(?s)[^:]*\\.highlight\\..*")
+                && responses.expected().findValues("highlight").toString().matches("(?s).*<em>.</em>\".*")) {
+            return Optional.of("overlapping fragment for a one-character match at the end");
         }
         if (differsOnlyInRoundedTies(responses)) {
             return Optional.of("order of blended scores that differ by rounding");

@@ -28,14 +28,21 @@ import tools.jackson.databind.util.RawValue;
 
 /** Runs the searches from which one response is composed, at one read point. Their bytes count against its limits. */
 record SubSearches(
-        Search parent, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount, long startMillis) {
+        Search parent,
+        ReadTask task,
+        ReadSession session,
+        SearchLimits limits,
+        AtomicLong responseByteCount,
+        long startMillis) {
     /** An upper bound for a JSON tree of a response, in which keys are shared. */
     private static final int HEAP_BYTES_PER_BYTE = 16;
 
     /** The timeout starts now, so that it excludes the wait for a fresh read point. */
-SubSearches(Search parent, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) { this(parent, task, session, limits, responseByteCount, task.getElapsedMillis()); }
+    SubSearches(Search parent, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) {
+        this(parent, task, session, limits, responseByteCount, task.getElapsedMillis());
+    }
 
-Schema getSchema() {
+    Schema getSchema() {
         return Schema.of(session.getActiveGeneration(getIndex()).layout());
     }
 
@@ -44,9 +51,12 @@ Schema getSchema() {
         Duration requested = SearchDefinition.readTimeout(
                 new JsonObjectReader(parent.body(), "search", "parsing_exception"), limits);
         long timeoutMillis = Math.min(requested.toMillis(), limits.timeout().toMillis());
-long remainingMillis = timeoutMillis - (task.getElapsedMillis() - startMillis);
-if (remainingMillis <= 0) { throw new ApiException(504, "timeout_exception", "the search exceeded its timeout of " + timeoutMillis + " ms"); }
-return remainingMillis;
+        long remainingMillis = timeoutMillis - (task.getElapsedMillis() - startMillis);
+        if (remainingMillis <= 0) {
+            throw new ApiException(
+                    504, "timeout_exception", "the search exceeded its timeout of " + timeoutMillis + " ms");
+        }
+        return remainingMillis;
     }
 
     private IndexMetadata getIndex() {

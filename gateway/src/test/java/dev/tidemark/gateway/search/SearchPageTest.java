@@ -1,11 +1,11 @@
 package dev.tidemark.gateway.search;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -61,15 +61,21 @@ class SearchPageTest {
     }
 
     @Test
-void stopsHighlightingARepetitivePhraseAtTheTimeout() throws IOException {
-try (SmallIndex repetitive = new SmallIndex("'number_of_shards': 1", PROPERTIES, "{'title': '" + "x y ".repeat(50_000) + "'}")) {
-String phrase = "{'match_phrase': {'title': '" + "x y ".repeat(500) + "'}}";
-assertThat(repetitive.fixture.startSearch("{'timeout': '2s', 'highlight': {'fields': {'title': {}}, 'highlight_query': " + phrase + "}}").thenApply(ReadResponse::status))
-.succeedsWithin(Duration.ofSeconds(8)).isEqualTo(504);
-}
-}
+    void stopsHighlightingARepetitivePhraseAtTheTimeout() throws IOException {
+        try (SmallIndex repetitive =
+                new SmallIndex("'number_of_shards': 1", PROPERTIES, "{'title': '" + "x y ".repeat(50_000) + "'}")) {
+            String phrase = "{'match_phrase': {'title': '" + "x y ".repeat(500) + "'}}";
+            assertThat(repetitive
+                            .fixture
+                            .startSearch("{'timeout': '2s', 'highlight': {'fields': {'title': {}}, 'highlight_query': "
+                                    + phrase + "}}")
+                            .thenApply(ReadResponse::status))
+                    .succeedsWithin(Duration.ofSeconds(8))
+                    .isEqualTo(504);
+        }
+    }
 
-@Test
+    @Test
     void returnsDocValuesInsteadOfTheSource() {
         assertResult(
                 "{'query': {'ids': {'values': 1}}, 'stored_fields': [], 'docvalue_fields': ['br*', {'field': 'created', 'format': 'yyyy'}]}",

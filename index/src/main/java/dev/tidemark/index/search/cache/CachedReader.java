@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.index.FilterLeafReader;
-import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.IOSupplier;
@@ -15,15 +14,12 @@ import org.jspecify.annotations.Nullable;
  * with repeated terms can take seconds in one document, so it checks the deadline among the positions.
  */
 final class CachedReader extends FilterLeafReader {
-    
 
     private final Runnable deadlineCheck;
     private final CachedSegment segment;
 
     /** A term's state is valid only for the same terms, although a copy may be built or dropped meanwhile. */
     private final Map<String, Terms> termsByField = new HashMap<>();
-
-    
 
     CachedReader(CachedSegment segment, Runnable deadlineCheck) {
         super(segment.getReader());

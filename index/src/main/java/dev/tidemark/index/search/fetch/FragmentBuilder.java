@@ -1,30 +1,30 @@
 package dev.tidemark.index.search.fetch;
 
-import org.apache.lucene.index.FilterLeafReader;
-import dev.tidemark.index.search.cache.InterruptibleTerms;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.search.uhighlight.MemoryIndexOffsetStrategy;
-import org.apache.lucene.analysis.Analyzer;
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.index.LeafReader;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.KeywordMapping;
 import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.index.search.cache.InterruptibleTerms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.Terms;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
+import org.apache.lucene.search.uhighlight.MemoryIndexOffsetStrategy;
 import org.apache.lucene.search.uhighlight.OffsetsEnum;
 import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageScorer;
 import org.apache.lucene.search.uhighlight.UHComponents;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
+import org.jspecify.annotations.Nullable;
 
 /** Highlights one field. Lucene finds the matches in the analyzed values and scores the passages. Not thread-safe. */
 final class FragmentBuilder {
@@ -36,8 +36,8 @@ final class FragmentBuilder {
     private final boolean wholeValues;
     private final FieldOffsetStrategy matchFinder;
 
-/** That of the running call. */
-private Runnable deadlineCheck = () -> {};
+    /** That of the running call. */
+    private Runnable deadlineCheck = () -> {};
 
     /** Bounds the time and the output of one hit's highlighting. */
     static final class Budget {
@@ -68,37 +68,43 @@ private Runnable deadlineCheck = () -> {};
 
         FieldOffsetStrategy createStrategy(String fieldName, Query query, Runnable deadlineCheck) {
             UHComponents components = getHighlightComponents(fieldName, query, extractTerms(query));
-            return components.phraseHelper().hasPositionSensitivity() ? new PhraseStrategy(components, getIndexAnalyzer(), deadlineCheck) : getOffsetStrategy(getOptimizedOffsetSource(components), components);
-}
-}
+            return components.phraseHelper().hasPositionSensitivity()
+                    ? new PhraseStrategy(components, getIndexAnalyzer(), deadlineCheck)
+                    : getOffsetStrategy(getOptimizedOffsetSource(components), components);
+        }
+    }
 
-/** Matches phrases in an index of the text, and checks the deadline meanwhile. */
-private static final class PhraseStrategy extends MemoryIndexOffsetStrategy {
-private final Runnable deadlineCheck;
+    /** Matches phrases in an index of the text, and checks the deadline meanwhile. */
+    private static final class PhraseStrategy extends MemoryIndexOffsetStrategy {
+        private final Runnable deadlineCheck;
 
-PhraseStrategy(UHComponents queryComponents, Analyzer indexAnalyzer, Runnable deadlineCheck) {
-super(queryComponents, indexAnalyzer);
-this.deadlineCheck = deadlineCheck;
-}
+        PhraseStrategy(UHComponents queryComponents, Analyzer indexAnalyzer, Runnable deadlineCheck) {
+            super(queryComponents, indexAnalyzer);
+            this.deadlineCheck = deadlineCheck;
+        }
 
-@Override
-protected OffsetsEnum createOffsetsEnumFromReader(LeafReader reader, int docId) throws IOException {
-LeafReader interruptible = new FilterLeafReader(reader) {
-@Override
-public @Nullable Terms terms(String fieldName) throws IOException {
-Terms terms = in.terms(fieldName);
-return terms == null ? null : new InterruptibleTerms(terms, deadlineCheck);
-}
+        @Override
+        protected OffsetsEnum createOffsetsEnumFromReader(LeafReader reader, int docId) throws IOException {
+            LeafReader interruptible = new FilterLeafReader(reader) {
+                @Override
+                public @Nullable Terms terms(String fieldName) throws IOException {
+                    Terms terms = in.terms(fieldName);
+                    return terms == null ? null : new InterruptibleTerms(terms, deadlineCheck);
+                }
 
-@Override
-public @Nullable CacheHelper getCoreCacheHelper() { return null; }
+                @Override
+                public @Nullable CacheHelper getCoreCacheHelper() {
+                    return null;
+                }
 
-@Override
-public @Nullable CacheHelper getReaderCacheHelper() { return null; }
-};
-return super.createOffsetsEnumFromReader(interruptible, docId);
-}
-}
+                @Override
+                public @Nullable CacheHelper getReaderCacheHelper() {
+                    return null;
+                }
+            };
+            return super.createOffsetsEnumFromReader(interruptible, docId);
+        }
+    }
 
     FragmentBuilder(Schema schema, FieldMapping field, Query query, HighlightOptions options) {
         this.options = options;
@@ -118,8 +124,8 @@ return super.createOffsetsEnumFromReader(interruptible, docId);
             return List.of();
         }
         deadlineCheck = budget.deadlineCheck;
-deadlineCheck.run();
-PassageBoundaries boundaries = new PassageBoundaries(text, wholeValues, options.fragmentSize());
+        deadlineCheck.run();
+        PassageBoundaries boundaries = new PassageBoundaries(text, wholeValues, options.fragmentSize());
         List<Passage> passages = findPassages(text, boundaries);
         if (passages.isEmpty() && options.noMatchSize() > 0) {
             return List.of(formatPassage(text, boundaries.createLeadingPassage(options.noMatchSize()), budget));

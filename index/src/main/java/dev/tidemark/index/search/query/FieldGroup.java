@@ -30,6 +30,7 @@ record FieldGroup(
         boolean lastIsPrefix = options.mode == MatchOptions.Mode.WORDS_PREFIX;
         if (analyzer == null) {
             tokens = new TermQuery(new Term(name, text));
+            lastIsPrefix &= boosts.keySet().stream().allMatch(FieldQueries::hasStringTerms);
         } else {
             TextAnalysis analysis = new TextAnalysis(analyzer, budget);
             analysis.setAutoGenerateMultiTermSynonymsPhraseQuery(usesSynonymPhrases());
