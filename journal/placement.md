@@ -62,3 +62,9 @@ The table has the nodes per search after growth from 3 nodes and 2 copies, from 
 | 6, 15, 30 | 2.0 | **2.2** | 2 |
 
 Swaps would reach the minimum, but each costs two copies of a shard, and an upgrade would start them unasked. They were not built.
+
+## A node that stayed below its quota
+
+2027-01-08. A property test found weights, about once in a few hundred tries, at which no single move helps: the node below its quota already has
+every shard of the nodes with a surplus. Preferring that node as a target did not prevent it. The balancer now makes two moves, through a third node.
+One always exists, because every shard has the same number of copies. 10,000 tries then passed.

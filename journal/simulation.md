@@ -133,3 +133,26 @@ Seeds 3540, 5900 and 13547 failed, each with "a region has stopped serving fresh
 | 5900, 13547 | A read was refused 107 and 112 ms after the region counted as current. | A defect of the checker. A partition had ended just as the lasting fault began, and the region counted as current with a lag bound of 2.9 s, of which 2.4 and 2.7 s predated that fault. The bound passed 3 s before the point's next tick. | See [test-changes.md](test-changes.md). |
 
 The first guess for 5900, that a relay was stuck behind its own child, was wrong: the trace shows it receiving from the leader.
+
+## Re-seeds, drains and lost nodes
+
+2027-01-08. The simulation had missed every stall in [lasting-stalls.md](lasting-stalls.md). It now starts with up to three indexes and two
+spare nodes, re-seeds, drains nodes of every role, and loses nodes for good at a chosen step (`NodeLoss`). A random moment would rarely
+fall between a change of the voting set and its merge. A seed takes about 40% more events. With one fix reverted at a time, the first
+seed that failed:
+
+| reverted fix | seed | failure |
+| --- | --- | --- |
+| Placements keyed by index | 4 | I5: a replica that the point reads is deleted. |
+| Repairs do not wait for the point | 22 | A dead node is never drained. |
+| A lost shard at a cutover stops only its index | 57 | A region is not current. |
+| The leaving relay's handover | 99 | The same, after the loss of a relay during a drain |
+| `safe_to_stop` waits for Raft | 117 | The same, after the loss of a log node that follows a removal |
+
+It also found three new defects:
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| A dead node was never drained after a re-seed (2 of 1,000 seeds). | The leader ignored every report of a region until its point had passed the re-seed, which needed the dead node's shard. | Such reports drive placement, but neither flow control nor cutovers. |
+| After a one-way cut from home, two relays fed each other for seconds. | The log node missed the end of the subscription and kept sending, and those frames kept it live as a source. | Only the frames of an open subscription count. |
+| A new region's first point lacked a shard of a rolled-back generation (seed 1,481). | The point took generation 1 for a new index, whatever its public number. | It compares the public number. |

@@ -327,3 +327,10 @@ The reader replayed the three seeds on `c11883f` only, and did not check that 35
 
 **That version was replaced by the reader's alternative.** "Current" has its old condition again. Until 3 s after the lasting fault began, a read may
 wait for the lag to fall until that time; the reads then continue for their whole duration with no wait. The reader has not seen this code.
+
+## A cutover to a lost shard: no second reader yet
+**Change.** `CutoverChecker` lets the read point pass a cutover to a shard that has held no tick since, if a shard of another index has.
+With one index it is unchanged. `ReadChecker` still compares every response, so an incomplete generation cannot answer.
+
+**In return.** `ProgressCheck` no longer excuses the other indexes of a region whose point waits at such a cutover. The checker cannot tell a
+lost shard from one that a live node is completing; `CandidateSelectorTest` and `models/placement.pml` cover that difference.

@@ -21,8 +21,10 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the next placement changes of one region, once, from a report of a relay that has the catalog. A move is a
@@ -253,6 +255,42 @@ final class ShardBalancer {
                     .anyMatch(joinsGroup -> sources.stream()
                             .anyMatch(source -> tryMove(placement, source, idleTargets, evensTotals, joinsGroup)));
         }
+        if (remainingMoveCount >= 2 && incomingCounts.isEmpty()) {
+            targets.stream()
+                    .filter(node -> placement.getAdditionCost(node) < 0)
+                    .findFirst()
+                    .ifPresent(target -> moveThroughThirdNode(placement, target));
+        }
+    }
+
+    /**
+     * Fills {@code target} when it already has every shard of the nodes that can spare one. It takes another shard from a
+     * third node, which takes the spare copy.
+     */
+    private void moveThroughThirdNode(Placement placement, String target) {
+        String source = Collections.min(targets, orderSources(placement));
+        ShardId spare = findShard(placement, nodes -> nodes.contains(source) && nodes.contains(target));
+        ShardId missing = findShard(placement, nodes -> !nodes.contains(target));
+        if (spare == null || missing == null || placement.getRemovalCost(source) > 0) {
+            return;
+        }
+        placement.getNodes(missing).stream()
+                .filter(node ->
+                        targets.contains(node) && !placement.getNodes(spare).contains(node))
+                .findFirst()
+                .ifPresent(third -> {
+                    removeCopy(placement, missing, third);
+                    addCopy(placement, missing, target);
+                    removeCopy(placement, spare, source);
+                    addCopy(placement, spare, third);
+                });
+    }
+
+    private static @Nullable ShardId findShard(Placement placement, Predicate<List<String>> holdersMatch) {
+        return placement.shards().stream()
+                .filter(shard -> holdersMatch.test(placement.getNodes(shard)))
+                .findFirst()
+                .orElse(null);
     }
 
     /**

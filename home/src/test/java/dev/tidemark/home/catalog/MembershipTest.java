@@ -105,6 +105,12 @@ class MembershipTest {
     }
 
     @Test
+    void fillsANodeThatHasEveryShardOfTheNodesWithASurplus() {
+        placesCopiesInProportionToTheWeights(8, 2, List.of(28, 84, 28, 1, 221));
+        placesCopiesInProportionToTheWeights(7, 2, List.of(1, 1, 118));
+    }
+
+    @Test
     void movesCopiesWhenAWeightChangesAndSpreadsSmallIndexes() {
         createIndex("items", 6, 1);
         NodeSpec node = TOPOLOGY.getNode("eu-1").withWeight(40);

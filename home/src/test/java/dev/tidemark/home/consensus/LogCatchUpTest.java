@@ -13,7 +13,6 @@ class LogCatchUpTest {
     private static final int ENTRY_BYTES = 50_000;
     private static final int BATCH_ENTRY_COUNT = 500;
     private static final int BATCH_COUNT = 3;
-    private static final long BACKLOG_BYTES = (long) ENTRY_BYTES * BATCH_ENTRY_COUNT * BATCH_COUNT;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -35,7 +34,10 @@ class LogCatchUpTest {
             }
             cluster.assertConverged();
 
-            assertThat(cluster.getProxy(follower).getByteCount()).isLessThan(BACKLOG_BYTES * 5 / 4);
+            // An election during the writes makes the cluster repeat a batch.
+            long backlogBytes = (long) ENTRY_BYTES
+                    * cluster.getNode(follower).state().listValues().size();
+            assertThat(cluster.getProxy(follower).getByteCount()).isLessThan(backlogBytes * 5 / 4);
         }
     }
 }
