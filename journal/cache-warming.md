@@ -49,5 +49,5 @@ machines has not been measured.
 
 - A node that has not searched the index, such as a restarted one, knows no fields and warms nothing.
 - Large segments that were created before a field became frequent are not warmed later.
-- The term numbers of facets (`TermDictionary`) are still filled by searches.
+- The term numbers of facets (`TermKeys`) are still filled by searches.
 - If both generations do not fit, the rest is built after the old one has been deleted.

@@ -35,6 +35,24 @@ A test flips bits in every file under an open reader, and demands the right resu
 found that Lucene's readers of packed values wrap the `IOException` in a plain `RuntimeException`, which would have given
 a 500 and left the replica in service.
 
+### Verifying only after a disk read
+2027-01-08. **Decision:** keep the expiry of 10 ms. Searches outside the cached path had 31% of their samples under the
+verifying input, and the plan was to verify a block only when it comes from the disk. But a mapping does not report that:
+
+| signal | why it does not keep the guarantee |
+| --- | --- |
+| Bytes read, or major faults | They move after the search has used the page. The search would have to be repeated, and all that it has cached be discarded. |
+| Reclaim counters | They miss an eviction by another program's `fadvise`. |
+| `mincore` | A system call costs more than the checksum, and another reader may have loaded the page again. |
+
+None was built, because the [batch executor](batch-executor.md) removed the cost instead: it reads copies that are verified
+once. In a JFR profile of both mixes, 1.8% of the search samples are under the verifying input. Phrases, which still read
+positions from the files, have 14% there, but under 1% in verification itself.
+
+Most of the remainder on running nodes was `PageLoader`'s system call for each hit, 2% of their CPU. It should stop while the
+process reads nothing from the disk, but a process that only writes segments was seen to read 4 KB in 20 s, presumably file
+system metadata. Reads below one readahead window are now ignored. That change's gain has not been measured.
+
 ## Real ENOSPC
 The simulated disks cover neither Ratis nor RocksDB, so nodes were run on a `tmpfs` each, which was filled under load and
 freed again. Relays and index nodes stopped and healed by themselves. Three defects showed or followed from reading:

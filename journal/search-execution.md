@@ -37,7 +37,7 @@ Ids are hashed to shards, so a node's share of the top k is binomial. It renders
 plus one: 14 of 24 hits with 4 nodes, 7 with 16. It counts toward `track_total_hits` the same way, 2,653 instead of
 10,000 with 4 nodes, and `terms` aggregations return a top list with a bound on the rest. The gateway checks that the
 merged answer needs nothing that was left out, and otherwise repeats the search with no omissions. So the estimate
-affects cost only. A `terms` aggregation over a flat distribution usually needs the repeat.
+affects cost only. [aggregations.md](aggregations.md) has the current rule for `terms`.
 
 Nodes render each hit's JSON and a key that compares as bytes. The gateway sorts keys and concatenates.
 
