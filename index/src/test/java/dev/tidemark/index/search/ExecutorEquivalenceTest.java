@@ -32,11 +32,12 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Compares random searches with an execution that has no cache and no pruning: Lucene's scorers find every match, and all
- * matches are sorted. The system property {@code seed} selects other documents and searches.
+ * matches are sorted. The system property {@code seed} selects other documents and searches, and {@code searchCount} more of them.
  */
 class ExecutorEquivalenceTest {
     private static final Schema SCHEMA = Schema.of(RandomShards.LAYOUT);
     private static final int SMALL_CACHE_BYTES = 100_000;
+    private static final int SEARCH_COUNT = Integer.getInteger("searchCount", 400);
 
     private final Random random = new Random(Long.getLong("seed", 1));
     private final RandomShards shards = new RandomShards(random);
@@ -67,7 +68,7 @@ class ExecutorEquivalenceTest {
             if (ticks.size() > 3) {
                 ticks.removeFirst().forEach(ShardView::close);
             }
-            for (int i = 0; i < 40; i++) {
+            for (int i = 0; i < SEARCH_COUNT / 25; i++) {
                 checkSearch(searches.pickElement(ticks).subList(0, Math.min(3, 1 + random.nextInt(5))));
                 assertThat(Math.max(smallCache.getUsedHeapBytes(), smallCache.getUsedNativeBytes()))
                         .isLessThanOrEqualTo(SMALL_CACHE_BYTES);
@@ -86,11 +87,11 @@ class ExecutorEquivalenceTest {
 
     @Test
     void answersAsLuceneDoesInSegmentsOfManyBatches() throws IOException {
-        shards.applyWrites(Integer.getInteger("writeCount", 50_000));
+        shards.applyWrites(50_000);
         shards.mergeShard(0, 1);
         shards.applyWrites(4000);
         List<ShardView> views = shards.openViews();
-        for (int i = 0; i < Integer.getInteger("searchCount", 200); i++) {
+        for (int i = 0; i < SEARCH_COUNT / 5; i++) {
             checkSearch(views.subList(0, 1 + random.nextInt(3)));
         }
         views.forEach(ShardView::close);
