@@ -30,8 +30,8 @@ public final class SearchHarness implements ShardView {
     static final ShardId SHARD = new ShardId(1, 1, 0);
     static final SearchLimits LIMITS = SearchLimits.readLimits(Settings.DEFAULTS);
 
-    /** Half of what a shard at 5,000 writes/s collects in memory between two flushes. */
-    static final int UNFLUSHED_WRITE_COUNT = 25_000;
+    /** Nearly a full buffer. A flush would start merges. */
+    static final int UNFLUSHED_WRITE_COUNT = 20_000;
 
     /** The searches of one tick of 50 ms, on a node that answers 1,600 a second. */
     static final int SEARCHES_PER_TICK = 80;
