@@ -48,7 +48,20 @@ merges. Its minimum was an eighth of a core per task, and a shard's live writes 
 
 **A feedback loop that the scheduler caused.** At first every merge of 32 MB or more yielded. On busy nodes a shard then grew to 35 to 44 segments,
 against 14 to 19 on an idle one, which made searches more costly and left the merges still less: 3 to 5% of the searches were refused without any
-rebuild. Only merges of 512 MB or more yield now, and a tier has 4 segments, from a floor of 16 MB in place of 4.
+rebuild. Only merges of 512 MB or more yield now.
+
+**A wrong guess** went with that fix: 4 segments per tier from a floor of 16 MB. Merges then took 0.9 cores per node. [MergePolicyCost.java](MergePolicyCost.java) runs
+Lucene's policy on one shard of that workload, with merges that take no time. It shows that the change bought no fewer segments, so it was reverted. Most
+merging reclaims deletions. Allowing more of them is cheaper, but two generations would then not fit those disks.
+
+| segments per tier, floor, deletions | documents merged per write | segments | GB |
+| --- | --- | --- | --- |
+| **8, 4 MB, 18.5%** (kept) | 2.18 | 12.9 | 5.55 |
+| 6, 4 MB, 18.5% | 2.33 | 15.8 | 5.55 |
+| 8, 16 MB, 18.5% | 2.39 | 12.0 | 5.56 |
+| 4, 16 MB, 18.5% | 2.71 | 13.0 | 5.57 |
+| 8, 16 MB, 25% | 1.85 | 13.6 | 5.95 |
+| 8, 16 MB, 33% | 1.63 | 15.3 | 6.45 |
 
 Peer copies of a building generation are paced too, and move chunks of 256 KB: an array of 1 MB is a humongous allocation in a 4 GB heap.
 

@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardMergePolicy extends TieredMergePolicy {
     /** A lower floor leaves more segments to search; a higher one merges the same small segments more often. */
-    private static final double FLOOR_SEGMENT_MEGABYTES = 16;
-
-    /** Half of Lucene's default, because each segment costs every search several cache misses. */
-    private static final double SEGMENTS_PER_TIER = 4;
+    private static final double FLOOR_SEGMENT_MEGABYTES = 4;
 
     /**
      * Lucene's limit of 5 GB let a merge rewrite a whole shard, which doubled its disk and displaced it from the page
@@ -40,7 +37,6 @@ final class ShardMergePolicy extends TieredMergePolicy {
     ShardMergePolicy(DiskBudget diskBudget, BooleanSupplier requiresCompoundFiles) {
         this.requiresCompoundFiles = requiresCompoundFiles;
         this.diskBudget = diskBudget;
-        setSegmentsPerTier(SEGMENTS_PER_TIER);
         setFloorSegmentMB(FLOOR_SEGMENT_MEGABYTES);
     }
 

@@ -34,7 +34,7 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
     @Test
     void mergesAreLargerOnALargeDisk() throws IOException {
 
-        assertThat(listMergeMegabytes(20_000, false)).anyMatch(megabytes -> megabytes > 256);
+        assertThat(listMergeMegabytes(20_000, false)).anyMatch(megabytes -> megabytes > 512);
     }
 
     @Test

@@ -1,0 +1,99 @@
+import java.util.*;
+import org.apache.lucene.codecs.Codec;
+import org.apache.lucene.index.*;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.*;
+
+/** Runs Lucene's tiered policy on one of six shards of the standard workload. Merges take no time. */
+public class MergePolicyCost implements MergePolicy.MergeContext {
+    static final int DOCUMENT_COUNT = 3_333_333, DOCUMENT_BYTES = 1_400, FLUSH_DOCUMENT_COUNT = 9_500;
+    static final long WRITE_COUNT = 16_000_000, UNMEASURED_WRITE_COUNT = 4_000_000;
+
+    static class Segment {
+        int liveCount;
+        Segment successor;
+    }
+
+    final Map<SegmentCommitInfo, Segment> segments = new HashMap<>();
+    final SegmentInfos infos = new SegmentInfos(Version.LATEST.major);
+    int segmentNumber;
+
+    public static void main(String[] arguments) throws Exception {
+        System.out.println("tier floor deleted limit: merged documents per write, segments, GB");
+        for (String argument : arguments) {
+            double[] values = Arrays.stream(argument.split(",")).mapToDouble(Double::parseDouble).toArray();
+            var policy = new TieredMergePolicy().setSegmentsPerTier(values[0]).setFloorSegmentMB(values[1])
+                    .setDeletesPctAllowed(values[2]).setMaxMergedSegmentMB(values[3]);
+            System.out.println(argument + ": " + new MergePolicyCost().simulateWrites(policy));
+        }
+    }
+
+    String simulateWrites(TieredMergePolicy policy) throws Exception {
+        var random = new SplittableRandom(1);
+        Segment[] owners = new Segment[DOCUMENT_COUNT];
+        Segment buffer = new Segment();
+        long mergedCount = 0, flushCount = 0, segmentSum = 0, documentSum = 0;
+        for (long write = -DOCUMENT_COUNT; write < WRITE_COUNT; write++) {
+            // A delete and the create that takes its rank are one uniform replacement. The rest is Zipf(0.9).
+            double kind = random.nextDouble();
+            if (write >= 0 && kind < 0.15) continue;
+            int rank = write < 0 ? (int) -write - 1 : kind < 0.3 ? random.nextInt(DOCUMENT_COUNT)
+                    : (int) ((Math.pow(1 + random.nextDouble() * 4.37, 10) - 1) / 6);
+            Segment owner = owners[rank];
+            while (owner != null && owner.successor != null) owner = owner.successor;
+            if (owner != null) owner.liveCount--;
+            owners[rank] = buffer;
+            if (++buffer.liveCount < FLUSH_DOCUMENT_COUNT) continue;
+            addSegment(buffer);
+            buffer = new Segment();
+            long count = runMerges(policy);
+            if (write >= UNMEASURED_WRITE_COUNT) {
+                mergedCount += count;
+                flushCount++;
+                segmentSum += infos.size();
+                documentSum += infos.totalMaxDoc();
+            }
+        }
+        return "%.2f, %.1f, %.2f".formatted((double) mergedCount / (WRITE_COUNT - UNMEASURED_WRITE_COUNT),
+                (double) segmentSum / flushCount, documentSum / flushCount * DOCUMENT_BYTES / 1e9);
+    }
+
+    long runMerges(TieredMergePolicy policy) throws Exception {
+        var specification = policy.findMerges(MergeTrigger.FULL_FLUSH, infos, this);
+        if (specification == null) return 0;
+        long mergedCount = 0;
+        for (var merge : specification.merges) {
+            Segment result = new Segment();
+            for (var info : merge.segments) {
+                Segment input = segments.remove(info);
+                infos.remove(info);
+                input.successor = result;
+                result.liveCount += input.liveCount;
+            }
+            addSegment(result);
+            mergedCount += result.liveCount;
+        }
+        return mergedCount + runMerges(policy);
+    }
+
+    void addSegment(Segment segment) {
+        var description = new SegmentInfo(new ByteBuffersDirectory(), Version.LATEST, Version.LATEST, "_" + segmentNumber++,
+                segment.liveCount, false, false, Codec.getDefault(), Map.of(), StringHelper.randomId(), Map.of(), null);
+        var commitInfo = new SegmentCommitInfo(description, 0, 0, -1, -1, -1, StringHelper.randomId()) {
+            @Override
+            public long sizeInBytes() {
+                return (long) description.maxDoc() * DOCUMENT_BYTES;
+            }
+        };
+        segments.put(commitInfo, segment);
+        infos.add(commitInfo);
+    }
+
+    public int numDeletesToMerge(SegmentCommitInfo info) { return numDeletedDocs(info); }
+
+    public int numDeletedDocs(SegmentCommitInfo info) { return info.info.maxDoc() - segments.get(info).liveCount; }
+
+    public InfoStream getInfoStream() { return InfoStream.NO_OUTPUT; }
+
+    public Set<SegmentCommitInfo> getMergingSegments() { return Set.of(); }
+}
