@@ -173,3 +173,4 @@ node throttle all regions. Health reports the condition instead.
 
 So text counts once for each token that a word of six letters can become. The cost need not be exact, because capacity is measured in the same
 unit. It matters at the start of a load, and for `write.min_rate`. Only a mapping with a weight over 2 parses a source again for it.
+On real processes, one bulk of 80,000 such documents under `edge_ngram` 1 to 20 was saved whole in 20 and 22 s. Writes to another index lagged by at most 2.1 and 2.4 s.

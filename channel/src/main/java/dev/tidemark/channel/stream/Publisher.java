@@ -50,6 +50,9 @@ public final class Publisher implements AutoCloseable {
      */
     private static final long MIN_BURST_BYTES = 24 << 10;
 
+    /** From this rate on, partial frames do not wait, so that less remains to be indexed when their tick arrives. */
+    private static final long BUSY_BYTES_PER_SECOND = 5_000_000;
+
     private record Subscription(Address subscriber, Subscribe request, FrameSender sender, LogCursor<?> cursor) {}
 
     private final RoleContext context;
@@ -185,7 +188,8 @@ public final class Publisher implements AutoCloseable {
     private void serveSubscriptions() {
         decodedLog.releaseFrames();
         long nowNanos = context.loop().getNanoTime();
-        boolean flushDue = nowNanos - lastFlushNanos >= PARTIAL_FRAME_INTERVAL_NANOS;
+        boolean flushDue = nowNanos - lastFlushNanos >= PARTIAL_FRAME_INTERVAL_NANOS
+                || logRate.getSustainedBytesPerSecond() >= BUSY_BYTES_PER_SECOND;
         lastFlushNanos = flushDue ? nowNanos : lastFlushNanos;
         burstBytes = flushDue ? 0 : burstBytes;
         for (Subscription subscription : List.copyOf(subscriptions.values())) {
