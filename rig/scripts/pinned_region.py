@@ -217,7 +217,9 @@ def print_resources(options: argparse.Namespace, label: str, samples: dict[float
         for name, seconds in sample.items():
             cores[name] += seconds / len(samples)
     busiest = sorted((name for name in cores if cores[name] >= 0.005), key=lambda name: -cores[name])
-    print(f"{label}: {sum(cores.values()):.2f} cores per index node:", *(f"{name} {cores[name]:.2f};" for name in busiest))
+    print(
+        f"{label}: {sum(cores.values()):.2f} cores per index node:", *(f"{name} {cores[name]:.2f};" for name in busiest)
+    )
     logs = "".join(file.read_text() for file in options.dir.glob("index-*.gc"))
     pauses = [
         int(nanos) / 1e6

@@ -20,7 +20,10 @@
       <includes>
         <include>LICENSE</include>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/*.md</include>
+        <include>models/README.md</include>
         <include>examples/prometheus/**</include>
       </includes>
     </fileSet>

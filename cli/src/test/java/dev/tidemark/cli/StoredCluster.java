@@ -18,7 +18,11 @@ import java.util.stream.Stream;
  * StoredClusterIT} opens. They describe a committed file, so a change here needs a new archive. See docs/formats.md.
  */
 final class StoredCluster {
-    static final Path ARCHIVE = Path.of("src", "test", "resources", "stored-cluster.zip");
+    static final Path ARCHIVE_DIRECTORY = Path.of("src", "test", "resources");
+
+    /** The archive of the formats that this build writes, numbered by the version of {@code node.owner}. */
+    static final String CURRENT_ARCHIVE = "stored-cluster-2.zip";
+
     static final String BACKUP_DIRECTORY = "backup";
     static final String INDEX = "listings";
     static final String DELETED_ID = "1";

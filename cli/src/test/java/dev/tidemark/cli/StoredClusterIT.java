@@ -24,17 +24,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Assertions;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Opens the files that an earlier build has written. After a deliberate change of a format, see docs/formats.md. */
 class StoredClusterIT {
     private static final long STORE_MEMORY_BYTES = 32 << 20;
 
-    @Test
-    void servesTheStoredDocumentsAndRestoresTheStoredBackup() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"stored-cluster.zip", StoredCluster.CURRENT_ARCHIVE})
+    void servesTheStoredDocumentsAndRestoresTheStoredBackup(String archiveName) throws IOException {
         Path directory = TestCluster.createEmptyDirectory("stored");
-        try (FileSystem archive = FileSystems.newFileSystem(StoredCluster.ARCHIVE)) {
+        try (FileSystem archive = FileSystems.newFileSystem(StoredCluster.ARCHIVE_DIRECTORY.resolve(archiveName))) {
             Path root = archive.getPath("/");
             StoredCluster.copyFiles(StoredCluster.listFiles(root), root, directory);
         }

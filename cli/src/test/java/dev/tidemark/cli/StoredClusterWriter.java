@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** Replaces {@link StoredCluster#ARCHIVE}. It runs only when {@code -Dit.test} names it; see docs/formats.md. */
+/** Writes {@link StoredCluster#CURRENT_ARCHIVE}. It runs only when {@code -Dit.test} names it; see docs/formats.md. */
 class StoredClusterWriter {
     private static final Pattern ARCHIVED_PATH = Pattern.compile("local\\.json|(data|backup)/.*");
 
@@ -80,8 +80,9 @@ class StoredClusterWriter {
                         .matches())
                 .filter(file -> !OMITTED_PATH.matcher(file.toString()).matches())
                 .toList();
-        Files.deleteIfExists(StoredCluster.ARCHIVE);
-        try (FileSystem archive = FileSystems.newFileSystem(StoredCluster.ARCHIVE, Map.of("create", true))) {
+        Path archiveFile = StoredCluster.ARCHIVE_DIRECTORY.resolve(StoredCluster.CURRENT_ARCHIVE);
+        Files.deleteIfExists(archiveFile);
+        try (FileSystem archive = FileSystems.newFileSystem(archiveFile, Map.of("create", true))) {
             StoredCluster.copyFiles(files, directory, archive.getPath("/"));
         }
     }
