@@ -24,8 +24,12 @@
         <include>docs/**</include>
         <include>journal/*.md</include>
         <include>models/README.md</include>
-        <include>examples/prometheus/**</include>
+        <include>examples/**</include>
       </includes>
+      <excludes>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>**/target/**</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>src/dist</directory>
