@@ -25,6 +25,7 @@ import java.util.concurrent.Semaphore;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.ByteBuffersDirectory;
@@ -93,11 +94,15 @@ final class RandomShards implements AutoCloseable {
         }
     }
 
-    void addDocument(ObjectNode source) throws IOException {
+    void addDocument(ObjectNode source, boolean inMemory) throws IOException {
         seqNo++;
-        writers.getFirst()
-                .addDocument(Schema.of(LAYOUT)
-                        .createDocument(new Put(seqNo, 1, "added" + seqNo, 1, Json.MAPPER.writeValueAsBytes(source))));
+        List<IndexableField> document = Schema.of(LAYOUT)
+                .createDocument(new Put(seqNo, 1, "added" + seqNo, 1, Json.MAPPER.writeValueAsBytes(source)));
+        if (inMemory) {
+            memory.addDocument(document);
+        } else {
+            writers.getFirst().addDocument(document);
+        }
     }
 
     private ObjectNode createSource(int valueCount) {

@@ -32,7 +32,10 @@ class SearchDeadlineTest {
     @BeforeAll
     static void createShards() throws IOException {
         shards = new RandomShards(new Random(1));
-        shards.addDocument(Json.MAPPER.createObjectNode().put("title", "a ".repeat(200_000)));
+        shards.addDocument(Json.MAPPER.createObjectNode().put("title", "a ".repeat(200_000)), false);
+        for (int i = 0; i < 8; i++) {
+            shards.addDocument(Json.MAPPER.createObjectNode().put("title", "b ".repeat(200_000)), true);
+        }
         shards.applyWrites(40_000);
         views = shards.openViews();
     }
@@ -48,6 +51,7 @@ class SearchDeadlineTest {
         String phrase = "{'match_phrase': {'title': {'query': '" + "a ".repeat(500) + "', 'slop': %d}}}";
         return List.of(
                 Named.of("a phrase in one long document", phrase.formatted(0)),
+                Named.of("a phrase in unflushed documents", "{'match_phrase': {'title': '" + "b ".repeat(1000) + "'}}"),
                 Named.of("a sloppy phrase", phrase.formatted(100)),
                 Named.of(
                         "many circles",
