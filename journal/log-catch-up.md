@@ -48,6 +48,19 @@ Before these changes, two runs:
 A follower that holds the log but has not applied it is a good voter and a bad leader, so it now refrains from campaigning for three
 election timeouts. With the leader killed at that moment, writes stopped for 0.8 s, as in any failover.
 
+On an idle 32-core EPYC, with eight cores for the follower, and the leader killed as soon as the follower may vote
+(`--kill-leader-after resumed`). Alternately before and after, in seconds from the launch of the process:
+
+| | before | after |
+| --- | --- | --- |
+| It may vote | 4.5, 4.2, 4.2 | 4.0, 4.3, 3.8 |
+| It holds the log | 6.6, 6.4, 6.3 | 6.8, 7.0, 6.6 |
+| It has applied the log | 11.9, 12.1, 11.3 | 10.7, 11.6, 10.5 |
+| No write was saved for | 2.2, 2.2, 2.2 | 2.8, 2.8, 2.8 |
+
+So **on loopback the copy takes 0.6 s longer**, probably because only 4 MiB are in flight. That is the price of the gain on a limited link. More
+requests in flight were not tried, and neither version was compared on separate machines.
+
 **The target of being current 5 s after the start is missed.** The outage and the start-up leave about 900,000 writes, and the store's
 last flush up to as many again. One writer thread applies about 150,000 a second. Flushing every few seconds would remove the second
 part, but multiplies the level-0 files at all times, to shorten a phase in which the node already protects writes. It was not built.
