@@ -6,16 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.index.ShardView;
+import dev.tidemark.index.search.cache.InterruptibleTerms;
 import dev.tidemark.index.search.cache.SegmentCache;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -67,6 +75,29 @@ class SearchDeadlineTest {
                                         1000,
                                         () -> "{'gauss': {'location': {'scale': '9000km', 'origin': '%s'}}}"
                                                 .formatted(values.createPoint())))));
+    }
+
+    /** In an in-memory segment, each of these steps takes time in proportion to the term's occurrences. */
+    @Test
+    void checksTheDeadlineWhilePostingsAreOpenedAndAdvanced() throws IOException {
+        AtomicInteger checkCount = new AtomicInteger();
+        Terms terms = views.getLast()
+                .getSearcher()
+                .getLeafContexts()
+                .getFirst()
+                .reader()
+                .terms("title");
+        TermsEnum position = new InterruptibleTerms(terms, checkCount::incrementAndGet).iterator();
+        position.seekExact(new BytesRef("b"));
+        List<PostingsEnum> phrase = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            phrase.add(position.postings(null, PostingsEnum.POSITIONS));
+        }
+        assertThat(checkCount.getAndSet(0)).isEqualTo(100);
+        for (PostingsEnum postings : phrase) {
+            postings.advance(1);
+        }
+        assertThat(checkCount).hasPositiveValue();
     }
 
     @ParameterizedTest

@@ -24,6 +24,8 @@ public final class InterruptibleTerms extends FilterLeafReader.FilterTerms {
         return new FilterLeafReader.FilterTermsEnum(in.iterator()) {
             @Override
             public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
+                // A phrase also reads the document frequency of each term, which an in-memory segment has to count.
+                deadlineCheck.run();
                 return new CheckingPostings(in.postings(null, flags));
             }
         };
@@ -38,6 +40,18 @@ public final class InterruptibleTerms extends FilterLeafReader.FilterTerms {
     private final class CheckingPostings extends FilterLeafReader.FilterPostingsEnum {
         CheckingPostings(PostingsEnum postings) {
             super(postings);
+        }
+
+        @Override
+        public int nextDoc() throws IOException {
+            countRead();
+            return in.nextDoc();
+        }
+
+        @Override
+        public int advance(int target) throws IOException {
+            countRead();
+            return in.advance(target);
         }
 
         @Override
