@@ -60,7 +60,7 @@ must be equal, and the rest within two units in the last place, because Lucene g
 ## Measurements
 
 [SearchHarness](batch-executor/SearchHarness.java) gives one thread's CPU per search on that shard, with 9% deleted documents,
-25,000 unflushed writes and a new tick every 80 searches. It includes parsing, fetching and serializing, and no network.
+20,000 to 25,000 unflushed writes and a new tick every 80 searches. It includes parsing, fetching and serializing, and no network.
 
 On the development machine, at a load average of 100 to 170, one build varied by a factor of 2 between rounds. So builds
 [took turns in one JVM](batch-executor/Alternation.java). Three consecutive periods, in µs:
@@ -72,6 +72,19 @@ On the development machine, at a load average of 100 to 170, one build varied by
 | And sketches, dense windows, early end of ties | 191, 187, 180 | 959, 870, 850 |
 | And lookups in separate short loops | 177, 173, 167 | 935, 817, 811 |
 
+The standard mix is still a tenth dearer than before on one shard, and its two-word class by half (118 against 74 µs): it now counts
+live documents, and rewrites the query. On twelve index nodes at 45,000 standard searches a second, search threads took 29 cores
+before and after.
+
+| postings, for the four text classes of the marketplace mix | µs |
+| --- | --- |
+| Read from the files, by the same executor | 2,534, 2,660, 2,321 |
+| Cached outside the heap, 1.8 GB | 681, 678, 605 |
+| The same on huge pages | 678, 676, 607 |
+
+On that shard, 2,767 searches of both mixes and of 23 other shapes gave the same hits, scores and counts as the preceding commit
+without a cache. Pruning and the column index have not been measured apart.
+
 ## What failed, and wrong guesses
 
 - **The Vector API** gained 10 to 30% on gathers from the live bits (1.82 against 2.09 ns per posting, 2.06 against 2.69 with
@@ -80,5 +93,11 @@ On the development machine, at a load average of 100 to 170, one build varied by
   arithmetic on scores has loops of its own that the compiler can vectorize.
 - **Reading and compacting in one loop** took 52 ns per document from memory, and 23 as two loops; reading 4 bits took 6 to 14. An
   [earlier attempt](search-speed-mask.patch) at the same split had shown nothing.
+- **Huge pages** were expected to gain a fifth, from the table of reads. Once the lookups overlapped their misses, they gained nothing
+  measurable with 1.8 GB. They are kept for nodes with 4 GB of postings and more, where that has not been measured.
+- **Counting live documents only in shards with a match, and one more split loop for columns,** changed nothing in the harness (784,
+  764, 720 µs before; 765, 749, 714 after both). Its one shard nearly always has a match.
+- **The deadline** at first ignored the opening of a phrase's terms. An in-memory segment counts each one's occurrences then, which took
+  1.1 s for 1,000 words in eight long documents.
 - **Profiles of short runs** showed 12% in the query parser. It was 6% once the compiler had finished.
 - **Counting field lengths in the first search** stalled nodes; see [live-statistics.md](live-statistics.md).

@@ -3,6 +3,7 @@ package dev.tidemark.index.search.cache;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -93,14 +94,19 @@ public final class CachedPostings implements FieldCopy {
         return keyOffset == 0 ? null : openList(keyOffset);
     }
 
-    /** Passes at least the terms within {@code editCount} edits of {@code term} to {@code visitor}, which must not keep them. */
-    public void visitSimilarTerms(BytesRef term, int editCount, Consumer<BytesRef> visitor) {
+    /** Passes at least the terms with {@code prefix} within {@code editCount} edits of {@code term} to {@code visitor}, which must not keep them. */
+    public void visitSimilarTerms(BytesRef term, BytesRef prefix, int editCount, Consumer<BytesRef> visitor) {
         int signature = TermSignature.computeSignature(term);
         BytesRefBuilder candidate = new BytesRefBuilder();
         int[] values = new int[SIGNATURES_PER_BATCH];
         int[] keyOffsets = new int[SIGNATURES_PER_BATCH];
-        for (int first = 0; first < termCount; first += values.length) {
-            int count = Math.min(values.length, termCount - first);
+        // UTF-8 has no byte 0xFF.
+        BytesRef afterPrefix =
+                new BytesRef(Arrays.copyOfRange(prefix.bytes, prefix.offset, prefix.offset + prefix.length + 1));
+        afterPrefix.bytes[prefix.length] = (byte) 0xFF;
+        int end = prefix.length == 0 ? termCount : findCeilingOrdinal(afterPrefix);
+        for (int first = prefix.length == 0 ? 0 : findCeilingOrdinal(prefix); first < end; first += values.length) {
+            int count = Math.min(values.length, end - first);
             MemorySegment.copy(
                     memory,
                     ValueLayout.JAVA_INT_UNALIGNED,
@@ -125,6 +131,21 @@ public final class CachedPostings implements FieldCopy {
                 visitor.accept(readTerm(keyOffsets[i], candidate));
             }
         }
+    }
+
+    /** Returns the ordinal of the first term that is at least {@code target}, or the number of terms. */
+    int findCeilingOrdinal(BytesRef target) {
+        BytesRefBuilder term = new BytesRefBuilder();
+        int low = 0;
+        for (int high = termCount; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (readTerm(getKeyOffset(middle), term).compareTo(target) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     int getKeyOffset(int ordinal) {

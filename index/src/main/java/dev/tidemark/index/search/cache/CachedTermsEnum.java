@@ -68,15 +68,7 @@ public final class CachedTermsEnum extends BaseTermsEnum {
 
     @Override
     public SeekStatus seekCeil(BytesRef target) {
-        int low = 0;
-        for (int high = field.termCount; low < high; ) {
-            seekExact((low + high) >>> 1);
-            if (term().compareTo(target) < 0) {
-                low = ordinal + 1;
-            } else {
-                high = ordinal;
-            }
-        }
+        int low = field.findCeilingOrdinal(target);
         if (low == field.termCount) {
             return SeekStatus.END;
         }

@@ -12,8 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /**
- * Allocates memory that Linux may back with transparent huge pages. In a virtual machine, random reads of such memory
- * are several times faster. An arena's own memory cannot have them, because it is written before they can be requested.
+ * Allocates memory that Linux may back with transparent huge pages. See journal/batch-executor.md. An arena's own memory cannot have them, because it is written before they can be requested.
  */
 final class HugePages {
     private static final long PAGE_BYTES = 2 << 20;

@@ -69,13 +69,14 @@ final class TermExpansions {
                 similarTerms.put(similar.bytes(), new SimilarTerm(similar, similarity));
             }
         };
+        BytesRef prefix = new BytesRef(new String(target, 0, fixedLength));
         CompiledAutomaton automaton = null;
         for (CachedSegment segment : searcher.getSegments()) {
             searcher.checkDeadline();
             CachedPostings cached = segment.findPostings(term.field());
             Terms terms = segment.getReader().terms(term.field());
             if (cached != null) {
-                cached.visitSimilarTerms(term.bytes(), editCount, addIfSimilar);
+                cached.visitSimilarTerms(term.bytes(), prefix, editCount, addIfSimilar);
             } else if (terms != null) {
                 if (automaton == null) {
                     automaton = new FuzzyQuery(term, editCount, prefixLength, 1, transpositions).getAutomata();
