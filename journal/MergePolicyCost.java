@@ -24,7 +24,8 @@ public class MergePolicyCost implements MergePolicy.MergeContext {
             double[] values = Arrays.stream(argument.split(",")).mapToDouble(Double::parseDouble).toArray();
             var policy = new TieredMergePolicy().setSegmentsPerTier(values[0]).setFloorSegmentMB(values[1])
                     .setDeletesPctAllowed(values[2]).setMaxMergedSegmentMB(values[3]);
-            System.out.println(argument + ": " + new MergePolicyCost().simulateWrites(policy));
+            System.out.println(argument + ": " + (values.length == 4 ? new MergePolicyCost().simulateWrites(policy)
+                    : new MergePolicyCost().simulateBackfill(policy, (int) values[4])));
         }
     }
 
@@ -56,6 +57,35 @@ public class MergePolicyCost implements MergePolicy.MergeContext {
         }
         return "%.2f, %.1f, %.2f".formatted((double) mergedCount / (WRITE_COUNT - UNMEASURED_WRITE_COUNT),
                 (double) segmentSum / flushCount, documentSum / flushCount * DOCUMENT_BYTES / 1e9);
+    }
+
+    /** Builds one of 12 shards, with one live write for every two documents. A fifth argument is the size of its flushes. */
+    String simulateBackfill(TieredMergePolicy policy, int flushDocumentCount) throws Exception {
+        var random = new SplittableRandom(1);
+        Segment[] owners = new Segment[DOCUMENT_COUNT / 2];
+        Segment buffer = new Segment();
+        long mergedCount = 0;
+        for (int cursor = 0; cursor < owners.length; cursor++) {
+            owners[cursor] = buffer;
+            buffer.liveCount++;
+            double kind = random.nextDouble(2);
+            long rank = kind < 0.15 ? random.nextInt(owners.length) : (long) (Math.pow(1 + random.nextDouble() * 4.37, 10) / 12);
+            int index = (int) ((rank + 1) * 1_000_003 % owners.length);
+            if (kind < 0.85 && index < cursor) {
+                Segment owner = owners[index];
+                while (owner.successor != null) owner = owner.successor;
+                owner.liveCount--;
+                owners[index] = buffer;
+                buffer.liveCount++;
+            }
+            if (buffer.liveCount >= flushDocumentCount || cursor == owners.length - 1) {
+                addSegment(buffer);
+                buffer = new Segment();
+                mergedCount += runMerges(policy);
+            }
+        }
+        return "%.2f merges per document, %d, %.2f".formatted(
+                (double) mergedCount / owners.length, infos.size(), (double) infos.totalMaxDoc() * DOCUMENT_BYTES / 1e9);
     }
 
     long runMerges(TieredMergePolicy policy) throws Exception {

@@ -94,6 +94,16 @@ The region was already refusing searches before it. The logs and metrics showed 
 | observation | change |
 | --- | --- |
 | Builders took from 33 to 540 s. Meanwhile the copies of finished shards indexed live writes on the same nodes, with the CPU of the same class. | A copy only takes its peer's files until every shard is built. |
-| A backfill deferred its merges and ended with 500 to 800 files. All four copies then did those merges, and took up to three minutes to reach the read point. | A backfill merges like any shard. That removed two constants. |
+| A backfill deferred its merges and ended with 500 to 800 files. All four copies then did those merges, and took up to three minutes to reach the read point. | A backfill merges while it runs. |
 | A pause for disk space deleted a copy's files, which ended the pause, and the copy began again. | A paused or timed-out copy keeps its complete files. |
 | Idle shards of 5.1 GB took up to 8.2. Only a flush opened a merged segment, and only a new tick caused a commit, so the inputs stayed. | A shard opens and commits the same tick again after a merge. Locally, a shard fell from 124 to 65 MB within 20 s after a load. |
+
+In the next run (`e680de16`, still with 4 segments per tier) every disk kept 4 GB free, and about 0.01% of the searches were refused. But the builders took 370 to 620 s.
+They had 0.3 to 0.85 cores, because searches queued for 5 to 50 ms on average, and over half of that went to merges. A backfill therefore has 16 segments per tier.
+The table has the simulated merges per document, and the segments at the end. The ten minutes of the target had not been met when this was written.
+
+| documents per flush | 4 per tier | 8 | 16 |
+| --- | --- | --- | --- |
+| 25,000 | 2.36; 10 | 1.49; 10 | 1.29; 16 |
+| 45,000 | 1.41; 10 | 1.25; 11 | 0.73; 16 |
+| 90,000 | 1.22; 8 | 0.79; 8 | 0.42; 14 |

@@ -215,6 +215,7 @@ final class LuceneWriter implements ShardWriter {
         if (backfilling != value) {
             backfilling = value;
             node.addBackfillCount(value ? 1 : -1);
+            mergePolicy.setBackfilling(value);
         }
     }
 

@@ -10,8 +10,8 @@ import org.apache.lucene.index.TieredMergePolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lucene's tiered policy, which keeps each merge small beside its shard. A backfill merges like
- * any shard, so that its copies do not each repeat those merges.
+ * Lucene's tiered policy, which keeps each merge small beside its shard. A backfill merges less
+ * often, but enough that its copies do not each merge its segments again.
  * Thread-safe. See journal/rebuild-speed.md.
  */
 final class ShardMergePolicy extends TieredMergePolicy {
@@ -28,11 +28,16 @@ final class ShardMergePolicy extends TieredMergePolicy {
     private static final double MAX_SEGMENT_LIMIT_MEGABYTES = 5 * 1024;
     private static final int FULL_SEGMENT_COUNT = 8;
 
+    private static final double BACKFILL_SEGMENTS_PER_TIER = 16;
+
+    private final double segmentsPerTier = getSegmentsPerTier();
     private final DiskBudget diskBudget;
     private final BooleanSupplier requiresCompoundFiles;
 
     /** Random, because all replicas of an index receive deletions at one rate, and would merge at the same time. */
     private final double deletedPercent = ThreadLocalRandom.current().nextDouble(16, 21);
+
+    private volatile boolean backfilling;
 
     ShardMergePolicy(DiskBudget diskBudget, BooleanSupplier requiresCompoundFiles) {
         this.requiresCompoundFiles = requiresCompoundFiles;
@@ -43,6 +48,10 @@ final class ShardMergePolicy extends TieredMergePolicy {
     @Override
     public boolean useCompoundFile(SegmentInfos segments, SegmentCommitInfo newSegment, MergeContext context) {
         return requiresCompoundFiles.getAsBoolean();
+    }
+
+    void setBackfilling(boolean backfilling) {
+        this.backfilling = backfilling;
     }
 
     static long sumSegmentBytes(SegmentInfos segments) throws IOException {
@@ -64,6 +73,7 @@ final class ShardMergePolicy extends TieredMergePolicy {
         boolean lowSpace = spaceMegabytes < limitMegabytes;
         setMaxMergedSegmentMB(Math.min(limitMegabytes, spaceMegabytes));
 
+        setSegmentsPerTier(backfilling ? BACKFILL_SEGMENTS_PER_TIER : segmentsPerTier);
         setDeletesPctAllowed(lowSpace ? Math.min(deletedPercent, diskBudget.getMaxDeletedPercent()) : deletedPercent);
         return super.findMerges(
                 trigger, lowSpace ? selectSegments(segments, 2 * spaceMegabytes, context) : segments, context);

@@ -32,6 +32,14 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
     }
 
     @Test
+    void backfillKeepsMoreSegments() throws IOException {
+        deletedPercent = 0;
+        segmentCount = 15;
+        assertThat(listMergeMegabytes(20_000, true)).isEmpty();
+        assertThat(listMergeMegabytes(20_000, false)).isNotEmpty();
+    }
+
+    @Test
     void mergesAreLargerOnALargeDisk() throws IOException {
 
         assertThat(listMergeMegabytes(20_000, false)).anyMatch(megabytes -> megabytes > 512);
@@ -52,6 +60,7 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
         ShardMergePolicy policy = new ShardMergePolicy(
                 new DiskBudget(1, () -> freeMegabytes << 20, () -> 24L << 30, () -> backfilling), () -> false);
 
+        policy.setBackfilling(backfilling);
         MergePolicy.MergeSpecification specification = policy.findMerges(MergeTrigger.EXPLICIT, segments, this);
         return specification == null
                 ? List.of()
