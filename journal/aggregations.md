@@ -75,6 +75,18 @@ and most have too few matches per segment. Aggregators are a quarter of the clas
 and fixed costs. Reuse stays for the large categories and unfiltered pages, where it saves up to 30x. It costs 15% where a
 metric below many small buckets loses an extreme at most ticks (`terms_by_avg`).
 
+### Further requests
+Five of the six requests with aggregations in `review-requests.jsonl`, 200 of each, by the same method and without reuse. The
+harness cannot run `top_hits`. OpenSearch had just been loaded, and its CPU may include merges. Nothing was tuned for them.
+
+| request | OpenSearch, ms | Tidemark, ms |
+| --- | --- | --- |
+| `brand_sellers` | 104, 91, 107 | 12.7, 13.4 |
+| `prefix_categories` | 15, 10, 14 | 4.2, 4.0 |
+| `price_guide` | 10, 8.3, 8.9 | 1.7, 1.6 |
+| `price_trend` | 11, 14, 17 | 5.2, 5.0 |
+| `seller_page` | 4.3, 5.8, 6.7 | 0.81, 0.66 |
+
 ### Each change's own gain
 From separate runs under the same conditions, without reuse, in ms.
 
