@@ -9,8 +9,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.jdi.Bootstrap;
 import com.sun.jdi.ThreadReference;
+import com.sun.jdi.VMDisconnectedException;
 import com.sun.jdi.VirtualMachine;
 import com.sun.jdi.connect.AttachingConnector;
+import com.sun.jdi.event.EventSet;
+import com.sun.jdi.event.ThreadStartEvent;
+import com.sun.jdi.request.EventRequest;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestResponse;
@@ -153,13 +157,39 @@ class StalenessIT {
                     .setValue(
                             Long.toString(processes.getEndpoints().getNode(node).pid()));
             VirtualMachine debugger = connector.attach(arguments);
+            suspendNewApplyThreads(debugger);
             List<ThreadReference> threads = debugger.allThreads().stream()
-                    .filter(thread -> thread.name().startsWith("index-live"))
+                    .filter(StalenessIT::isApplyThread)
                     .toList();
             assertThat(threads).isNotEmpty().allSatisfy(ThreadReference::suspend);
             debuggers.add(debugger);
         }
         return debuggers;
+    }
+
+    /** The pool starts a thread for each task until it is full, and an idle node has run few tasks. */
+    private static void suspendNewApplyThreads(VirtualMachine debugger) {
+        EventRequest request = debugger.eventRequestManager().createThreadStartRequest();
+        request.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
+        request.enable();
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                while (true) {
+                    EventSet events = debugger.eventQueue().remove();
+                    if (events.stream()
+                            .noneMatch(event ->
+                                    event instanceof ThreadStartEvent start && isApplyThread(start.thread()))) {
+                        events.resume();
+                    }
+                }
+            } catch (InterruptedException | VMDisconnectedException _) {
+                // Disposing of the debugger has resumed every thread.
+            }
+        });
+    }
+
+    private static boolean isApplyThread(ThreadReference thread) {
+        return thread.name().startsWith("index-apply");
     }
 
     private static Optional<Path> findFaketimeLibrary() {
