@@ -17,6 +17,9 @@ Most differences of the first runs were OpenSearch's; [compatibility.md](../docs
 | Do not generate it | Values that are indexed differently, which would change most later searches | That input is untested here |
 
 ## What it found in Tidemark
+On 0.1.0, each of the seeds 1 to 12 fails: among others with repeated `must_not` clauses, `cross_fields` on a sparse field, week dates,
+objects under `ignore_malformed` and date math in aggregations. After the known defects were fixed, it found these:
+
 | defect | how it showed |
 | --- | --- |
 | The JDK's `rg` locale extension, used for ISO weeks, is not thread-safe | A few week dates in a thousand were rejected, ignored or stored unindexed, differently on each node. Only concurrent indexes revealed it. |
