@@ -4,9 +4,12 @@ import static dev.tidemark.cli.differential.RandomJson.createObject;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.rig.client.RestResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -16,6 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
 record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedResponses> searcher) {
     private static final Pattern ROUNDED_DATE_ERROR =
             Pattern.compile("failed to parse date field \\[([^]]* [AP]M|\\d+-W\\d+-\\d)]");
+
+    private static final Pattern BUCKET_KEY_DIFFERENCE = Pattern.compile(".*\\.key: expected (\\d+), got (\\d+)");
 
     /** Returns whether Tidemark has refused a histogram on which OpenSearch may add empty buckets without end. */
     static boolean exhaustsOpenSearch(ObjectNode request, RestResponse actual) {
@@ -69,7 +74,8 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 && responses.request().toString().contains("cross_fields")) {
             return Optional.of("multi-word synonym in cross_fields without positions");
         }
-        if (error.contains("without position data") && matchesAsWords(responses)) {
+        if (error.contains("without position data")
+                && (responses.request().toString().contains("phrase_prefix") || matchesAsWords(responses))) {
             return Optional.of("phrase of one position on a field without positions");
         }
         if (error.contains("Cannot search on field")
@@ -119,6 +125,20 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 && responses.expected().findValues("highlight").toString().matches("(?s).*<em>.</em>\".*")) {
             return Optional.of("overlapping fragment for a one-character match at the end");
         }
+        Matcher keys = BUCKET_KEY_DIFFERENCE.matcher(difference);
+        if (keys.matches()
+                && responses.request().toString().matches("(?s)(?=.*Havana).*fixed_interval.*")
+                && Long.parseLong(keys.group(1)) - Long.parseLong(keys.group(2))
+                        == Duration.ofHours(1).toMillis()) {
+            return Optional.of("fixed interval that starts at a repeated midnight");
+        }
+        if (responses.actual().at("/hits/max_score").asString("").equals("Infinity")) {
+            return Optional.of("infinite score");
+        }
+        if ((repeatsFunctionScore(responses.request()) || expandsNGrams(responses.request()))
+                && hasEqualMatches(responses.request())) {
+            return Optional.of("score of clauses that Lucene merges");
+        }
         if (differsOnlyInRoundedTies(responses)) {
             return Optional.of("order of blended scores that differ by rounding");
         }
@@ -128,6 +148,26 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
             }
         }
         return Optional.empty();
+    }
+
+    private static boolean repeatsFunctionScore(ObjectNode search) {
+        List<JsonNode> clauses = search.findValues("function_score");
+        return Set.copyOf(clauses).size() < clauses.size();
+    }
+
+    /** Returns whether {@code search} has a fuzzy {@code match} on a field whose analyzer has an n-gram tokenizer or filter. */
+    private boolean expandsNGrams(ObjectNode search) {
+        JsonNode analysis = index.getAnalysis().getAnalysis();
+        return index.listFields(field -> search.findPath(field.name()).has("fuzziness")).stream()
+                .map(field -> analysis.path("analyzer")
+                        .path(field.definition().path("analyzer").asString("default")))
+                .flatMap(analyzer -> Stream.concat(
+                        Stream.of(analysis.path("tokenizer")
+                                .path(analyzer.path("tokenizer").asString(""))),
+                        analyzer.path("filter")
+                                .valueStream()
+                                .map(name -> analysis.path("filter").path(name.asString()))))
+                .anyMatch(component -> component.path("type").asString("").endsWith("ngram"));
     }
 
     /** Returns whether each rank has the same score in both systems, and so has each document. */

@@ -73,6 +73,24 @@ class QueryResultsTest {
     }
 
     @Test
+    void matchesANegatedWordIfNoFieldIsMapped() throws IOException {
+        try (SmallIndex index = createIndex("{'title': 'coat'}")) {
+            assertThat(index.searchIds("{'simple_query_string': {'query': '-new', 'fields': ['absent']}}"))
+                    .containsExactly(1);
+        }
+    }
+
+    @Test
+    void sortsTheDocValuesOfGeoPointsAsText() throws IOException {
+        try (SmallIndex index = createIndex("{'location': ['9,0', '45,0']}")) {
+            assertThat(index.executeSearch("{'docvalue_fields': ['location']}")
+                            .requiredAt("/hits/hits/0/fields/location/0")
+                            .asString())
+                    .isEqualTo("45.0, 0.0");
+        }
+    }
+
+    @Test
     void doesNotTakeAnEmptyTextForFalse() throws IOException {
         try (SmallIndex index = new SmallIndex(
                 "'number_of_shards': 1", "'sold': {'type': 'boolean'}", "{'sold': false}", "{'sold': ''}")) {

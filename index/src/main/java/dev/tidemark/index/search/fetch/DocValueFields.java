@@ -78,22 +78,27 @@ final class DocValueFields {
                         .sorted()
                         .forEach(term ->
                                 result.withArrayProperty(field.getName()).add(term.utf8ToString()));
-            } else {
+            } else if (field instanceof NumericMapping numeric) {
                 values.mapToLong(value -> value.numericValue().longValue())
                         .sorted()
                         .forEach(encoded ->
-                                addNumber(result.withArrayProperty(field.getName()), field, format, encoded));
+                                addNumber(result.withArrayProperty(field.getName()), numeric, format, encoded));
+            } else {
+                values.map(value -> formatPoint(value.numericValue().longValue()))
+                        .sorted()
+                        .forEach(point ->
+                                result.withArrayProperty(field.getName()).add(point));
             }
         }));
         return result;
     }
 
-    private static void addNumber(ArrayNode values, FieldMapping field, DateFormat format, long encoded) {
-        if (!(field instanceof NumericMapping numeric)) {
-            values.add(GeoEncodingUtils.decodeLatitude((int) (encoded >>> 32)) + ", "
-                    + GeoEncodingUtils.decodeLongitude((int) encoded));
-            return;
-        }
+    private static String formatPoint(long encoded) {
+        return GeoEncodingUtils.decodeLatitude((int) (encoded >>> 32)) + ", "
+                + GeoEncodingUtils.decodeLongitude((int) encoded);
+    }
+
+    private static void addNumber(ArrayNode values, NumericMapping numeric, DateFormat format, long encoded) {
         switch (numeric.getType()) {
             case DATE -> values.add(format.formatMillis(encoded));
             case BOOLEAN -> values.add(encoded != 0);

@@ -128,7 +128,7 @@ final class SimpleQueryString extends SimpleQueryParser {
     private @Nullable Query createOperand(String text, Mode mode) {
         options.mode = mode;
         options.tieBreaker = mode == Mode.PHRASE ? 0 : 1;
-        return operands.createQuery(text, boosts);
+        return boosts.isEmpty() ? FieldQueries.NO_MATCH : operands.createQuery(text, boosts);
     }
 
     private Query createNormalizedOperand(String text, BiFunction<FieldMapping, String, Query> factory) {
