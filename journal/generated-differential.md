@@ -26,6 +26,10 @@ objects under `ignore_malformed` and date math in aggregations. After the known 
 | An empty search text matched every document with a false boolean | `multi_match` without `fields` |
 | Named date formats rejected unpadded numbers and short fractions | Silently, under `ignore_malformed` |
 | `zero_terms_query` lost its field's boost | A score |
+| A negated word in `simple_query_string` matched nothing if no field was mapped; `docvalue_fields` of geo points had another order | Hits |
+
+The first long run had 101,986 searches on 220 indexes. Its 52 differences were faults of OpenSearch or of the test, or concerned only
+whether an unanswerable query gets 400.
 
 ## Wrong guesses
 - The first runs filled OpenSearch's heap. The cause was the minimizer: it removed `min_doc_count` from a histogram of 1e60.

@@ -139,6 +139,18 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 && hasEqualMatches(responses.request())) {
             return Optional.of("score of clauses that Lucene merges");
         }
+        return explainScores(responses, difference);
+    }
+
+    private Optional<String> explainScores(ComparedResponses responses, String difference) {
+        if (responses.request().findValues("function_score").stream().anyMatch(query -> query.has("min_score"))
+                && agreesWithoutBoosts(responses.request())) {
+            return Optional.of("min_score of a boosted function_score");
+        }
+        if (difference.startsWith(".aggregations.cardinality#")
+                && responses.request().has("min_score")) {
+            return Optional.of("cardinality under min_score");
+        }
         if (differsOnlyInRoundedTies(responses)) {
             return Optional.of("order of blended scores that differ by rounding");
         }
@@ -148,6 +160,14 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
             }
         }
         return Optional.empty();
+    }
+
+    private boolean agreesWithoutBoosts(ObjectNode search) {
+        ObjectNode copy = search.deepCopy();
+        for (JsonNode parent = copy.findParent("boost"); parent != null; parent = copy.findParent("boost")) {
+            ((ObjectNode) parent).remove("boost");
+        }
+        return !copy.equals(search) && searcher.apply(copy).findDifference().isEmpty();
     }
 
     private static boolean repeatsFunctionScore(ObjectNode search) {
