@@ -79,3 +79,35 @@ No run lost a write or gave a wrong answer. A killed or paused leader stopped wr
 
 Not covered here: power loss, slow disks, packet loss, partitions inside a region, five log nodes, membership changes,
 restore and re-seed, `_msearch`, and a second index in the same history.
+
+## Answers as a function of the watermark
+2027-01-08. A model that wrote none of the code listed the promises that are new since `d27396d`, and extended the audit.
+
+| promise | in the audit |
+| --- | --- |
+| A resent write is executed once; a write that got 503 ends with its `timeout` | Already: versions and the expiry bound. But its client gives up after 12 s and the timeout is 30 s, so only an early 503 is bounded. That a change of leader fails no write is reported, not checked. |
+| A majority resumes from its witnesses | Safety only. Every episode restarts all its nodes, so `NodeFailureIT` and `LogRestartTest` check the progress. |
+| Rollback | Already: order and layout of generations |
+| Cached aggregations equal computed ones | Before, one `stats` over the index. **Now** also `terms` and `filter` with sub-aggregations, against an uncached twin in one `_msearch`. |
+| Scores depend only on the watermark | **Now**: BM25 scores and their order, across all gateways and regions |
+| A preview is exact | **Now**: its facets equal the serving generation's |
+| Point in time, scroll | **Now**: the later pages enter the history as the response to the opening call, so every existing check applies to them |
+| Aliases | **Now** one that must last through rebuilds, rollbacks and faults. Moving one: no. |
+| `allow_recreate: always`, `skip_writes_to_deleted`, `_delete_by_query` | No. `WriteRulesTest` has a reference model of the first two. |
+
+The new reads run beside the old ones, whose rates and random draws are unchanged. Answers are compared with each other,
+not with a model of BM25, so a score that is equally wrong everywhere passes; `OpenSearchDifferentialIT` covers that.
+`SnapshotClientTest` plants twelve defects in a mock gateway.
+
+| run, at a load average of 140 | comparisons of facets; of scores; pages | violations |
+| --- | --- | --- |
+| One region, no faults, 142,000 writes, up to generation 7; over 1,600 segments answered from the cache | 1,024; 975; 254 | 0 |
+| Two regions, seed 11, seven episodes of faults, 20,000 writes, up to generation 12; no limit on lag | 1,141; 1,046; 255 | 0 |
+
+**The procedures**, followed from the manual on two local regions with 500 documents: the upgrade from `d27396d`, the canary
+with dry run, preview and rollback, and the loss of all home disks with export, restore, re-seed and load, and the restore into another cluster. All worked as written.
+
+**Reading** the witnesses, the resending of writes and the rollback gave no counterexample. The aggregation cache gave one. It
+recognized a relative date by the text `"now` in the JSON, but `simple_query_string` also evaluates `(now/m)`. On a running
+cluster, the hits moved to the next minute while the buckets kept the previous one. The parser now reports whether it
+evaluated `now`, and the parsed query and filters then become part of the key.

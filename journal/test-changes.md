@@ -328,9 +328,33 @@ The reader replayed the three seeds on `c11883f` only, and did not check that 35
 **That version was replaced by the reader's alternative.** "Current" has its old condition again. Until 3 s after the lasting fault began, a read may
 wait for the lag to fall until that time; the reads then continue for their whole duration with no wait. The reader has not seen this code.
 
-## A cutover to a lost shard: no second reader yet
+## A cutover to a lost shard
 **Change.** `CutoverChecker` lets the read point pass a cutover to a shard that has held no tick since, if a shard of another index has.
 With one index it is unchanged. `ReadChecker` still compares every response, so an incomplete generation cannot answer.
 
 **In return.** `ProgressCheck` no longer excuses the other indexes of a region whose point waits at such a cutover. The checker cannot tell a
 lost shard from one that a live node is completing; `CandidateSelectorTest` and `models/placement.pml` cover that difference.
+
+## Second reading of the changes since `d27396d`
+
+2027-01-08. The reader, a model that wrote none of these changes, read the changed and deleted lines of the fault tests, the
+checkers and the lists of expected differences. It planted no defects in the product.
+
+| change | verdict |
+| --- | --- |
+| `RestTarget` chooses the gateway with the fewest outstanding requests | **Was less strict; restored for the fault tests.** A refused connection counts for a second, so `CheckedLoad` could miss a restarted gateway's first answers. It now takes the gateways in turn itself. The audit always did. `bench` sends a paused gateway almost nothing, so its failures in a pause are not comparable with earlier runs. |
+| `CatchUpLimitTest` is deleted | **Less strict, because the product is.** Nothing bounds a slow second copy's backlog any more. If the current copy then fails, the region's lag has no bound either; `guarantees.md` still said two minutes. `ShardHealthTest` checks the warning. |
+| `BulkExecutorTest` becomes `CpuSchedulerTest` | **Less strict, in speed only.** It demanded a tenth of a saturated node for a rebuild, and 7.5 of 8 idle cores. Now any progress passes, and no sleep on an idle node. |
+| `CutoverChecker`, a lost shard | **Less strict with several indexes, and justified.** The exemption is wider than the product's rule: it also excuses a shard that is merely late. That could cost reads, not an answer, and `CandidateSelectorTest` pins it. `ProgressCheck` is stricter in return. |
+| `CutoverChecker`, re-seeds and public numbers; `CommittedHistory` | As strict. The exemption names the one record of a re-seed, which the simulation never made before, and a switch must raise the public number. |
+| The simulation's faults and workload | Stricter: drains, re-seeds, rollbacks, lost nodes, a lasting fault after a relay's replacement, and writes through gateways. But the random draws have changed, so **the three older regression seeds no longer replay their scenarios**. |
+| The audit's `DocumentChecker` and `IndexAdmin` | Stricter: an unknown write expires, and rebuilds are rolled back. |
+| `FlowControlTest` | Stricter: the 100 ms limit now also covers the slow period and the recovery. |
+| `ScatterSessionTest` becomes `RegionReadTest` | As strict. Three cases keep their numbers. The fourth demanded an internal retry within 100 ms, and now that no read fails or takes 250 ms in a pause of 7 s. |
+| `LogRestartTest`, `CandidateSelectorTest`, `WriteRulesTest`, `ReadFailuresTest`, `StoredClusterIT` | Stricter: the old cases remain beside new ones, and the old archive is unchanged. |
+| `RebuildIT`, `ToolCommandsIT`, `requests.txt` | As strict. Inputs follow the new refusals and features. |
+| `RestSpecIT` skips four `Refresh` cases | As strict: all four were expected failures. Their first search would race the tick. |
+| Its list of expected failures | Stricter. The new entries narrow a whole file to some cases, or move them to another reason. |
+| `ResponseComparison` | Slightly wider, with no effect on hits or counts: `_ignored`, an empty `meta`, a boolean `_as_string`, and an absolute tolerance of 1e-12. |
+| `ReferenceSearch` | Justified. A difference is excused only if OpenSearch, without its shortcuts, gives exactly Tidemark's response. |
+| `KnownDifferences` | Applies only to the new generated searches, so nothing is lost. **Three rules are wider than their causes:** any difference in a search with `time_zone` and an epoch bound, in a string with a negative fraction, or in the highlights of a response with a one-character match at the end. Most others confirm the cause with a second search or by the error's text. |

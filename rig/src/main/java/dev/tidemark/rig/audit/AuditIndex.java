@@ -5,6 +5,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -19,6 +20,8 @@ final class AuditIndex {
     static final int LAYOUT_COUNT = 8;
 
     private static final int PADDING_BYTES = 300;
+    private static final int WORD_COUNT = 12;
+    private static final int COLOR_COUNT = 6;
     private static final List<Integer> SHARD_COUNTS = List.of(3, 2, 5, 1, 4, 3, 6, 2);
     private static final List<String> MARKERS =
             IntStream.range(0, LAYOUT_COUNT).mapToObj(layout -> "m" + layout).toList();
@@ -34,18 +37,25 @@ final class AuditIndex {
                    "filter": {"others": {"type": "stop", "stopwords": %s}},
                    "analyzer": {"marker": {"type": "custom", "tokenizer": "whitespace", "filter": ["others"]}}}},
                  "mappings": {"properties": {"group": {"type": "keyword"}, "token": {"type": "long"},
+                   "color": {"type": "keyword"}, "words": {"type": "text"},
                    "markers": {"type": "text", "analyzer": "marker"}}}%s}""".formatted(
                 SHARD_COUNTS.get(layout), allowRecreate, Json.MAPPER.writeValueAsString(stopWords), extraMembers);
     }
 
     static JsonNode createSource(int document, long token, long baseToken) {
         byte[] padding = new byte[PADDING_BYTES];
-        new SplittableRandom(baseToken).nextBytes(padding);
+        SplittableRandom random = new SplittableRandom(baseToken);
+        random.nextBytes(padding);
+        String words = random.ints(random.nextInt(1, WORD_COUNT), 0, WORD_COUNT)
+                .mapToObj(word -> "w" + word)
+                .collect(Collectors.joining(" "));
         return Json.MAPPER
                 .createObjectNode()
                 .put("group", Integer.toString(document / GROUP_SIZE))
                 .put("token", Math.toIntExact(token))
                 .put("base", Math.toIntExact(baseToken))
+                .put("color", "c" + random.nextInt(COLOR_COUNT))
+                .put("words", words)
                 .put("markers", String.join(" ", MARKERS))
                 .put("padding", Base64.getEncoder().encodeToString(padding));
     }

@@ -30,6 +30,7 @@ final class AuditSession implements AutoCloseable {
 
     private final AuditOptions options;
     private final String index = "audit-" + UUID.randomUUID().toString().substring(0, 8);
+    private final String alias = index + "-alias";
     private final List<Gateway> gateways = new ArrayList<>();
     private final Workload workload;
     private final ReadClient readClient = new ReadClient(recorder, index);
@@ -39,7 +40,7 @@ final class AuditSession implements AutoCloseable {
     /** Creates the index, and returns once every gateway serves it. */
     AuditSession(RestClient client, List<URI> urls, AuditOptions options) throws IOException, InterruptedException {
         this.options = options;
-        String layout = AuditIndex.createLayout(0, options.allowRecreate, "");
+        String layout = AuditIndex.createLayout(0, options.allowRecreate, ", \"aliases\": {\"" + alias + "\": {}}");
         RestResponse created = client.openTarget(urls)
                 .executeWithRetries(RestRequest.create("PUT", "/" + index, layout), options.recoveryTimeout);
         if (!created.describe().contains("resource_already_exists_exception")) {
@@ -51,7 +52,12 @@ final class AuditSession implements AutoCloseable {
         }
         workload = new Workload(options.seed);
         admin = new IndexAdmin(recorder, gateways, index, options.allowRecreate, options.seed + 1);
-        traffic = new Traffic(workload, new WriteClient(recorder, index), readClient, options.seed + 2);
+        traffic = new Traffic(
+                workload,
+                new WriteClient(recorder, index),
+                readClient,
+                new SnapshotClient(recorder, readClient, alias),
+                options.seed + 2);
     }
 
     private Gateway connectGateway(URI url, RestTarget target) throws IOException, InterruptedException {

@@ -20,8 +20,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Sends reads, checks the form of the responses, and records them. Thread-safe. */
 final class ReadClient {
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
-    private static final Set<Integer> FAILURE_STATUSES = Set.of(429, 503, 504);
+    static final Duration TIMEOUT = Duration.ofSeconds(10);
+    static final Set<Integer> FAILURE_STATUSES = Set.of(429, 503, 504);
     private static final Map<String, Object> AGGREGATIONS = Map.of("tokens", Map.of("stats", Map.of("field", "token")));
 
     private final Recorder recorder;
@@ -37,7 +37,12 @@ final class ReadClient {
 
     Read sendRead(Gateway gateway, Query query) {
         Exchange exchange = recorder.sendRequest(gateway, createRequest(query).withTimeout(TIMEOUT));
-        Read read = parseExchange(query, exchange);
+        return recordRead(query, exchange, List.of());
+    }
+
+    /** Records a read that took effect during the call of {@code exchange}. {@code laterHits} are those of further pages. */
+    Read recordRead(Query query, Exchange exchange, List<JsonNode> laterHits) {
+        Read read = parseExchange(query, exchange, laterHits);
         recorder.reads.add(read);
         return read;
     }
@@ -70,7 +75,7 @@ final class ReadClient {
         };
     }
 
-    private static Map<String, Object> createSearchBody(Query query) {
+    static Map<String, Object> createSearchBody(Query query) {
         boolean withHits = query.kind() != Read.Kind.AGGREGATION;
         return Map.of(
                 "query",
@@ -87,7 +92,7 @@ final class ReadClient {
                 true);
     }
 
-    private Read parseExchange(Query query, Exchange exchange) {
+    private Read parseExchange(Query query, Exchange exchange, List<JsonNode> laterHits) {
         Call call = exchange.call();
         RestResponse response = exchange.response();
         Read failed = new Read(query, call, null, Content.EMPTY, "");
@@ -99,6 +104,7 @@ final class ReadClient {
         }
         try {
             JsonNode body = response.parseJson();
+            laterHits.forEach(hit -> body.withArray("/hits/hits").add(hit));
             Label label = parseLabel(call, response, body.required("_replication"));
             Content content = call.status() == 412 ? Content.EMPTY : parseContent(query, call.status(), body);
             recorder.findings.check(Promise.RESPONSE_FORMAT, true, String::new);

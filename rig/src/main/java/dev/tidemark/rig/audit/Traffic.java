@@ -1,6 +1,7 @@
 package dev.tidemark.rig.audit;
 
 import dev.tidemark.rig.audit.Recorder.Gateway;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -10,6 +11,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /** Sends writes and reads to every gateway at fixed rates, without waiting for earlier responses. */
@@ -17,6 +19,9 @@ final class Traffic {
     private static final int MAX_CONCURRENT_READS = 512;
     private static final int MAX_CONCURRENT_WRITES = 128;
     private static final int BULK_SIZE = 9;
+    private static final int READS_PER_COMPARISON = 10;
+    private static final int READS_PER_POINT_IN_TIME = 60;
+    private static final Duration PAGE_DELAY = Duration.ofMillis(700);
 
     /** One request in four is a bulk. */
     private static final int MEAN_WRITES_PER_REQUEST = (BULK_SIZE + 3) / 4;
@@ -28,14 +33,21 @@ final class Traffic {
     private final Workload workload;
     private final WriteClient writeClient;
     private final ReadClient readClient;
+    private final SnapshotClient snapshotClient;
 
     /** Confined to the write scheduler's thread. */
     private final SplittableRandom random;
 
-    Traffic(Workload workload, WriteClient writeClient, ReadClient readClient, long seed) {
+    Traffic(
+            Workload workload,
+            WriteClient writeClient,
+            ReadClient readClient,
+            SnapshotClient snapshotClient,
+            long seed) {
         this.workload = workload;
         this.writeClient = writeClient;
         this.readClient = readClient;
+        this.snapshotClient = snapshotClient;
         random = new SplittableRandom(seed);
     }
 
@@ -60,7 +72,32 @@ final class Traffic {
                     readIntervalNanos * i / gateways.size(),
                     readIntervalNanos,
                     TimeUnit.NANOSECONDS);
+            startSnapshotReads(gateways, i, readIntervalNanos);
         }
+    }
+
+    /** These reads have their own permits, so that they never displace others. */
+    private void startSnapshotReads(List<Gateway> gateways, int gatewayIndex, long readIntervalNanos) {
+        Gateway gateway = gateways.get(gatewayIndex);
+        List<Gateway> region = gateways.stream()
+                .filter(other -> other.region().equals(gateway.region()))
+                .toList();
+        Gateway peer = region.get((region.indexOf(gateway) + 1) % region.size());
+        Semaphore permits = new Semaphore(MAX_CONCURRENT_READS);
+        ObjLongConsumer<Runnable> scheduler = (task, intervalNanos) -> {
+            var _ = readScheduler.scheduleWithFixedDelay(
+                    () -> submitTask(readExecutor, permits, task),
+                    intervalNanos * gatewayIndex / gateways.size(),
+                    intervalNanos,
+                    TimeUnit.NANOSECONDS);
+        };
+        scheduler.accept(() -> snapshotClient.compareSearches(gateway), readIntervalNanos * READS_PER_COMPARISON);
+        scheduler.accept(
+                () -> {
+                    snapshotClient.readPointInTime(gateway, peer, workload.getNewestGroup(), PAGE_DELAY);
+                    snapshotClient.readScroll(gateway, peer, workload.getNewestGroup(), PAGE_DELAY);
+                },
+                readIntervalNanos * READS_PER_POINT_IN_TIME);
     }
 
     /** Returns once every write has a result or has timed out. Idempotent. */

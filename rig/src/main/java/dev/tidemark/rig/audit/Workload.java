@@ -39,6 +39,11 @@ final class Workload {
         return (int) (lastToken / WRITES_PER_GROUP) + ACTIVE_GROUP_COUNT;
     }
 
+    /** Returns the group that will get the most writes next. */
+    int getNewestGroup() {
+        return getGroupCount() - 1;
+    }
+
     synchronized long getAcknowledgedSeqNo() {
         return acknowledgedSeqNo;
     }
