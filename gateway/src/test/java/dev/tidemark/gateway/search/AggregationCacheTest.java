@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Repeats searches while documents change, so that results come from the cache and are corrected for deletions. */
@@ -130,6 +132,25 @@ class AggregationCacheTest {
                     IntStream.range(0, DOCUMENT_COUNT)
                             .filter(i -> documents.get(i).hasValue("price", price -> price == lowestPrice)),
                     () -> empty);
+        }
+        assertThat(getCacheHitCount()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'bool': {'must_not': {'range': {'created': {'gt': 'now'}}}}}",
+                "{'simple_query_string': {'query': '-now', 'fields': ['created']}}"
+            })
+    void reusesResultsOnlyWhileARelativeDateHasTheSameValue(String query) {
+        for (int i = 0; i < 3; i++) {
+            assertEqualToUncached(query, "{'sum': {'field': 'price'}}");
+            assertEqualToUncached("{'match_all': {}}", "{'filter': " + query + "}");
+        }
+        assertThat(getCacheHitCount()).isZero();
+
+        for (int i = 0; i < 6; i++) {
+            assertEqualToUncached(query.replace("now", "now/y"), "{'sum': {'field': 'price'}}");
         }
         assertThat(getCacheHitCount()).isPositive();
     }

@@ -18,7 +18,8 @@ final class AggregationModel {
     static final String DEFINITION = """
             {'settings': {'number_of_shards': 2},
              'mappings': {'properties': {'brand': {'type': 'keyword'}, 'tags': {'type': 'keyword'},
-                                         'price': {'type': 'double'}, 'sizes': {'type': 'long'}}}}""";
+                                         'price': {'type': 'double'}, 'sizes': {'type': 'long'},
+                                         'created': {'type': 'date'}}}}""";
 
     /** Each field has a list of values. A keyword's values have equally many digits, so they sort as numbers. */
     record Document(Map<String, List<Integer>> fields) {

@@ -115,6 +115,11 @@ final class NodeAggregations implements AggregationContext {
     }
 
     @Override
+    public boolean hasRelativeDates() {
+        return parser.hasRelativeDates();
+    }
+
+    @Override
     public CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException {
         Matcher matcher = getPlans(query).getPlan(segment).openMatcher(DocRange.ofSegment(segment), 0, 0);
         return (docIds, count) -> matcher == null || count == 0 ? 0 : matcher.retainMatches(docIds, count);

@@ -38,11 +38,12 @@ public final class AggregationCache {
      * Everything besides the segment that a result depends on.
      *
      * @param text the JSON of the query and the aggregations
-     * @param query null unless {@code text} has dates that depend on the time
+     * @param queries the query and the aggregations' filters; empty unless they have dates that depend on the time
      */
-    record Search(String text, @Nullable Query query, List<Long> numberingIds) {
+    record Search(String text, List<Query> queries, List<Long> numberingIds) {
         long getHeapBytes() {
-            return 2L * text.length() + (query == null ? 0 : RamUsageEstimator.sizeOf(query));
+            return 2L * text.length()
+                    + queries.stream().mapToLong(RamUsageEstimator::sizeOf).sum();
         }
     }
 

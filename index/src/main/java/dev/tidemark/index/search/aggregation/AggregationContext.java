@@ -9,6 +9,9 @@ import tools.jackson.databind.JsonNode;
 public interface AggregationContext {
     Query parseQuery(JsonNode query);
 
+    /** Returns whether the search's query, or a filter that has been parsed, compares a field with {@code now}. */
+    boolean hasRelativeDates();
+
     /** The filter also retains deleted documents that match. */
     CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException;
 

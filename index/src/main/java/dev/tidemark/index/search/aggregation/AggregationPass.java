@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ public final class AggregationPass {
 
     private final int[] block = new int[RowBlock.CAPACITY];
 
-    /** {@code queryJson} is the source of {@code query}, without optional escapes. */
+    /** {@code queryJson} is the source of {@code query}. */
     public AggregationPass(
             Query query,
             String queryJson,
@@ -57,7 +58,10 @@ public final class AggregationPass {
                 .toString();
         AggregationCache.Search candidate = new AggregationCache.Search(
                 queryJson + aggregationsJson,
-                queryJson.contains(RELATIVE_DATE_PREFIX) ? query : null,
+                context.hasRelativeDates()
+                        ? Stream.concat(Stream.of(query), keySources.listFilters().stream())
+                                .toList()
+                        : List.of(),
                 keySources.listNumberingIds());
         boolean cached = !aggregationsJson.contains(RELATIVE_DATE_PREFIX)
                 && cache.admitSearch(candidate)

@@ -33,6 +33,10 @@ final class KeySources {
         return termKeys.getLast();
     }
 
+    List<Query> listFilters() {
+        return filters;
+    }
+
     List<Long> listNumberingIds() {
         return termKeys.stream().map(keys -> keys.numbering.id).toList();
     }

@@ -39,12 +39,17 @@ final class FieldQueries {
 
     final QueryBudget budget = new QueryBudget();
     private final long nowMillis;
+    private boolean hasRelativeDates;
 
     /** One end of a range; {@code value} is null if it is open. */
     record Bound(@Nullable String value, boolean inclusive) {}
 
     FieldQueries(long nowMillis) {
         this.nowMillis = nowMillis;
+    }
+
+    boolean hasRelativeDates() {
+        return hasRelativeDates;
     }
 
     Query createTermQuery(FieldMapping field, String value) {
@@ -194,7 +199,8 @@ final class FieldQueries {
         return encodeRange(field, bound, bound, new DateMath(field.getDateFormat(), ZoneOffset.UTC, nowMillis));
     }
 
-    private static NumericRange encodeRange(NumericMapping field, Bound lower, Bound upper, DateMath dateMath) {
+    private NumericRange encodeRange(NumericMapping field, Bound lower, Bound upper, DateMath dateMath) {
+        hasRelativeDates |= DateMath.isRelative(lower.value()) || DateMath.isRelative(upper.value());
         // The encoding is dense and preserves order, so an exclusive bound is the adjacent encoded value.
         long minimum = lower.value() == null
                 ? Long.MIN_VALUE

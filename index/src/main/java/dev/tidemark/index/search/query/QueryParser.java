@@ -49,6 +49,11 @@ public final class QueryParser {
         this.fieldQueries = new FieldQueries(nowMillis);
     }
 
+    /** Returns whether the matches of a query that this parser has returned depend on {@code nowMillis}. */
+    public boolean hasRelativeDates() {
+        return fieldQueries.hasRelativeDates();
+    }
+
     /** Compiles {@code query}; null matches all documents. */
     public Query parseQuery(@Nullable JsonNode query) {
         try {
