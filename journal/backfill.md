@@ -1,5 +1,8 @@
 # Backfill
 
+2027-01-06. **Decision:** one protocol serves rebuilds, catch-ups and lost shards. It compares each chunk with a small map of recently
+written ids, and one replica of a shard runs it. [cpu-scheduler.md](cpu-scheduler.md) supersedes "Yielding CPU".
+
 ## The problem
 A rebuild, a catch-up past retention, a new region and a shard that has lost every replica all need the same thing: copy
 documents in key order while the live stream changes them, in bounded memory, and resume after a crash or another gap.

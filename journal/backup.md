@@ -1,5 +1,8 @@
 # Backup and re-seeding
 
+2027-01-06. **Decision:** a backup is a checkpoint of the home store. A re-seed is one catalog record far above every position, with a
+new generation of each index.
+
 ## Problem
 
 A home that is restored from a backup, or started empty, assigns positions that the regions already hold with other

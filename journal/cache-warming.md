@@ -1,5 +1,8 @@
 # Warming the search cache
 
+2027-01-06. **Decision:** the storage warms the frequent fields of each segment where it is created, in free memory only.
+[batch-executor.md](batch-executor.md) has since moved the postings off the heap.
+
 ## The problem
 
 On separate machines, at 30,000 writes/s and 4,500 searches/s (4c07674), about 4,700 searches got 429 in the 5 s after a

@@ -1,5 +1,8 @@
 # The channel: segment log, subscriptions and the relay tree
 
+2027-01-06. **Decision:** a segment log that may have holes, numbered frames that the publisher retains, and a relay tree without
+elections. [bulk-pacing.md](bulk-pacing.md) has the current pacing of the live stream.
+
 ## The problem
 Five regions need the same ordered stream within about one WAN trip. One TCP connection cannot carry 70 Mbit/s on a
 lossy 250 ms link, so the stream is striped and arrives out of order even without faults. Any parent may die or pause,

@@ -1,5 +1,7 @@
 # Running every test on one machine
 
+2027-01-06. **Decision:** the tests that limit latency run first, with one fork for 16 cores. The others run with one fork for 8.
+
 ## The problem
 The first complete run of `.ci/run` failed in a unit test, and nobody knew how long the tests on real processes take
 together. All numbers are single runs on one machine with 32 cores.

@@ -1,5 +1,8 @@
 # The consensus library
 
+2027-01-06. **Decision:** Apache Ratis behind `ReplicatedLog`, with the guards below. [log-catch-up.md](log-catch-up.md) has later
+changes to the appender.
+
 ## The problem
 Home needs a Raft log that commits 1,000 batches a second in a few milliseconds, fails over within 1.5 s, and survives old,
 empty and corrupt disks.

@@ -1,5 +1,9 @@
 # An independent review of the design
 
+2027-01-06. **Outcome:** three reviews and their fixes. The lists under "Left" are as of that date.
+[resource-budgets.md](resource-budgets.md) has since bounded the file mappings, [aggregations.md](aggregations.md) a gateway's
+responses, and [flow-control.md](flow-control.md) a bulk load beside a stalled region.
+
 A reader who had written none of the code followed a write, a search, a restart and a rebuild through `core`,
 `transport`, `channel`, `home`, `index` and `gateway`. Not read: most of `rig` and `cli`, the gateway's administration and
 verification routes, sort and date parsing, and what was added during the review (TLS, membership, backup, monitoring).

@@ -1,5 +1,8 @@
 # Corrupt files and full disks
 
+2027-01-06. **Decision:** Lucene files have in-memory checksums per 4 KB, and a verification expires after 10 ms. A node with a full
+disk stops serving and retries. The expiry was reconsidered and kept on 2027-01-08.
+
 ## A flipped byte in a Lucene file
 Lucene has one checksum per file, and checks it only when it merges. Starts and peer copies already verified every file,
 but a byte that changed afterwards in postings, points or doc values could serve searches until the scrub came by: 30 s

@@ -1,5 +1,9 @@
 # The time that a failure costs
 
+2027-01-06. **Decision:** a watchdog starts elections early, followers warm the write path, and WAN connections are primed. Superseded
+in part: the 503 for writes in flight by [write-resend.md](write-resend.md), the retries of a read by [read-path.md](read-path.md), "A
+slower second copy" by [flow-control.md](flow-control.md), and "Catching up" by [log-catch-up.md](log-catch-up.md).
+
 The target for any one killed or paused node or cut link: lag of at most 2 s, writes resume within 1.5 s, and no search
 fails or takes over 250 ms.
 

@@ -1,9 +1,11 @@
 # The first runs on separate machines
 
+2027-01-06. **Decision:** `4b18d80` is the baseline for later measurements. [twenty-million.md](twenty-million.md) supersedes these figures.
+
 ## The goal
 
 30,000 saved writes/s and 4,500 searches/s for 5 minutes, on 2 million listings in five regions, with every lag under 3 s,
-on about 140 cores. The first commit that does this is tagged `baseline`: it is
+on about 140 cores. The first commit that does this is the baseline:
 **`4b18d80e1c354d900ce5c0ffe58b26e31d36b341`**. The last section has its runs. Of the eleven attempts before it, `284ac28` came closest.
 
 ## Every attempt
@@ -16,7 +18,7 @@ Steal is the CPU time that the hypervisor gave to other tenants, from `/proc/sta
 | 2 | 157, 6 | 26,400 writes/s, lag 7.6 s | Its WAN relay, which was also a gateway, lost 1.4 of 3 cores to steal. |
 | 3 | 152, 6 | 27,500 writes/s, lag 2.8 s | Index nodes at 90% of 6 cores. |
 | 4 | 162, 6 | 29,400 writes/s for 300 s, lag 2,998 ms, 1.8% refused | One node lost 1.4 of 6 cores. It still had idle cores: each shard's one apply thread was the limit. |
-| 5 | 170, 9 | Never started | The build had gained mandatory TLS minutes before, and the script hid the nodes' refusal. Eleven minutes were paid for. |
+| 5 | 170, 9 | Never started | The build had gained mandatory TLS minutes before, and the script hid the nodes' refusal. |
 | 6 | 170, 9 | 30,000 writes/s for 35 s | The leader, at 3.5 of 5 cores, lost up to 1.9. |
 | 7 | 195, 9 | 30,000 writes/s for 284 s with lag under 2.6 s, then 4.5 s | One node lost 3.4 of 8 cores. |
 | 8 | the same | Stopped after 15 s | The same node, now 4.1 of 8. |
@@ -95,7 +97,7 @@ with builds on the same cores, had lags of up to 18 s without any fault and 3.7 
 | `f27ba07` | From home | No write refused, maximum lag 1.3 s. The last 30 of its 135 s had no traffic. |
 | `f27ba07` | Local, with an outage of 100 s | 150 to 340 s; lag under 1 s; caught up in 82 s; 5 searches got 429; `verify` clean |
 | `8aa8ae3` | From home | **Failed: the farthest region's three 8 GiB disks filled.** Two copies of two generations took 2.8 KB per listing, with merges and pinned commits. The replicas failed and restarted in a loop, each time looked live, and flow control throttled all writers in bursts. That is not fixed. |
-| `4c07674` | Both, and an outage, on 24 GiB disks | In `docs/performance.md` |
+| `4c07674` | Both, and an outage, on 24 GiB disks | In the history of `docs/performance.md` |
 
 After the last run the first `verify` said "not clean". The farthest region cut over while it ran, which leaves the old
 generation's replicas unverified. We cut its output before reading the states, but the gateway logs an error for each replica

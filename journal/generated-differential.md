@@ -1,6 +1,6 @@
 # Generating the differential test
 
-2027-01-08. Mappings, analyzers, documents and searches come from a seed. OpenSearch gets an equivalent search without its
+2027-01-08. **Decision:** mappings, analyzers, documents and searches come from a seed. OpenSearch gets an equivalent search without its
 shortcuts, and each difference is reduced automatically and then either matches a documented rule or fails the test.
 
 ## The problem

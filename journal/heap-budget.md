@@ -1,5 +1,9 @@
 # The heap and the page cache of an index node
 
+2027-01-06. **Decision:** G1 runs two mixed collections and reserves 25% of the heap, and a random read avoids the readahead.
+[resource-budgets.md](resource-budgets.md) supersedes the separate limits of heap and disk, and [cpu-scheduler.md](cpu-scheduler.md)
+the nice values and the deferred merges.
+
 ## The problem
 On separate machines (`6f91595`), a node of 4 cores and 16 GiB served two shards of 4.5 GB, with 10,000 writes/s and 1,500 search
 calls/s. 15 s after two backfills began, searches collapsed for 60 s and lag reached 5 s. The heap reached 4,095 MB with evacuation

@@ -1,5 +1,9 @@
 # Timing the rest of the interface
 
+2027-01-06. **Decision:** requests outside the standard workload are timed against OpenSearch too. These figures predate
+[batch-executor.md](batch-executor.md) and [aggregations.md](aggregations.md). `refresh=true` has since got an early tick
+([write-latency.md](write-latency.md)).
+
 ## The problem
 
 All speed work followed the standard workload. `interface-timings.py` times what that leaves out, beside OpenSearch 3.5

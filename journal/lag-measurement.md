@@ -1,5 +1,8 @@
 # Measuring lag without flattering it
 
+2027-01-06. **Decision:** the load is an open loop, times start at the schedule, and probes run inside each region on an estimated
+common clock.
+
 ## The problem
 
 The headline figure is lag at p99.9 and at the maximum, for every write, in five regions. Three things can falsify it:

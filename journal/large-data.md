@@ -1,5 +1,8 @@
 # One large shard, and a store beyond memory
 
+2027-01-06. **Decision:** the leader prefetches its store lookups while the disk is slow. The search figures predate
+[batch-executor.md](batch-executor.md), and an idle shard now frees the inputs of its merges ([cpu-scheduler.md](cpu-scheduler.md)).
+
 ## The problem
 The goal is 400 million listings, and the largest run had 20 million, in shards of 3.3 million and a store that fitted the page
 cache. Do time and memory grow faster than the data, and does the heap depend on it?
@@ -67,7 +70,7 @@ after the load of 6 million, until the next write. It was left so, because the p
 
 ## The store
 Commit `7facd47` or shortly after, before the row cache. The leader had the 6 workers of a node with 8 cores, and 2 GB of `store.memory`. No memory
-cgroup was used: the machine's hierarchy is not the project's to change. **A thread dropped the store's files from the page cache with
+cgroup was used. **A thread dropped the store's files from the page cache with
 `posix_fadvise` every 100 ms.** That is harsher than any real ratio of memory to data, and the thread takes CPU from the same 4 cores.
 
 | listings, millions | 6 | 12 | 25 | 50 |

@@ -1,5 +1,8 @@
 # Restarting a log node that may have an old disk
 
+2027-01-06. **Decision:** a restarted log node treats its disk as old, and takes its floors from two rounds with every member.
+[restart-witness.md](restart-witness.md) adds the case in which a majority suffices.
+
 ## The problem
 Raft assumes that a node remembers its votes and acknowledgements. A restored backup, a rolled-back volume or a truncated
 log breaks that, and looks like a good disk. With plain Ratis 3.3.0, a replica that returned empty voted at once and 5,000

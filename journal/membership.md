@@ -1,5 +1,8 @@
 # Membership changes
 
+2027-01-06. **Decision:** a region's voting relays are a versioned set in the register, and every role is replaced by adding, draining
+and removing. [lasting-stalls.md](lasting-stalls.md) adds the handover by a leaving relay and the rule for a removed log node.
+
 ## Problem
 
 Nodes of every role must be replaceable while the cluster serves. Log nodes had Raft's own reconfiguration, and index nodes

@@ -1,5 +1,7 @@
 # Searching recent documents from memory
 
+2027-01-06. **Decision:** recent documents are searched in an append-only memory segment, which is flushed at 64 MB or after 10 s.
+
 ## The problem
 A copy cost 320-375 µs of CPU per write on separate machines, which left no margin against other tenants
 ([first-cluster-runs.md](first-cluster-runs.md)). Four fifths went to the flush at each tick and to merging its output. A

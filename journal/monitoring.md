@@ -1,5 +1,8 @@
 # Monitoring
 
+2027-01-06. **Decision:** a gateway serves any node's metrics, and the status page reads only the public API.
+[Compatibility](../docs/compatibility.md) has the current results of the REST tests.
+
 ## The problem
 
 Only gateways have an HTTP port, so `/metrics` covered two of the three nodes of a default region. With separate roles it

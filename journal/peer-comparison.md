@@ -1,5 +1,8 @@
 # Comparing CPU cost with OpenSearch
 
+2027-01-06. **Decision:** `tidemark compare` measures CPU time in short alternating phases, against a tuned OpenSearch.
+[Performance](../docs/performance.md) supersedes these figures. `baseline` is commit `4b18d80`.
+
 ## The problem
 
 Two targets are ratios to a tuned OpenSearch: writes per CPU second (2x), and searches per CPU second under writes (3x
@@ -10,8 +13,7 @@ had other tenants. Tidemark had TLS and one copy; OpenSearch had no TLS. Search 
 ## `baseline` and `3a7f7e8`, alternately
 
 The plan was three runs of each at 4M listings and 20,000 writes/s. Run 4 exceeded its timeout of 620 s, and the script then
-halved the listings and the write rate, as it was written to do. So no size has three runs. The command is in
-`docs/performance.md`: 2 shards, 1,500 searches/s, 4 rounds, 30 s of writes alone. Each commit ran its own `compare`. That of
+halved the listings and the write rate, as it was written to do. So no size has three runs. The runs had 2 shards, 1,500 searches/s, 4 rounds, 30 s of writes alone. Each commit ran its own `compare`. That of
 `baseline` counts the log nodes in a search; their share (-121 and -169, 148 and 203, 50 and 14) is subtracted here.
 
 | run | 1 | 2 | 2 | 3 | 5 | 6 | 6 |

@@ -1,5 +1,8 @@
 # Replica placement
 
+2027-01-06. **Decision:** replicas follow the weights in `cluster.yaml`, never measured load. Since 2027-01-08, ties are broken toward
+identical groups of shards.
+
 ## Weights
 
 Replicas were placed by count. In the [fault campaign](fault-campaign.md), 6-core nodes that also ran a relay and a gateway had under

@@ -1,5 +1,8 @@
 # The read point
 
+2027-01-06. **Decision:** a max-register on three relays, which every search reads. [lasting-stalls.md](lasting-stalls.md) supersedes
+the rule for a replaying replica, and [restart-witness.md](restart-witness.md) adds a third way to restart.
+
 ## Problem
 
 A region has several replicas of each shard, and they run at different speeds. A gateway that asks "any replica" can

@@ -1,6 +1,6 @@
 # Taking a cutover back
 
-2027-01-08. A generation has a fixed number, which names its shards, and a public number, which a rollback raises. A rollback
+2027-01-08. **Decision:** a generation has a fixed number, which names its shards, and a public number, which a rollback raises. A rollback
 makes the previous generation the target again, and regions return to it by an ordinary cutover.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Two ways in which a rebuild changed answers without consent
 
-2027-01-08. Decision: a rebuild names each field that it drops or retypes, and a pending manual cutover outlives later rebuilds.
+2027-01-08. **Decision:** a rebuild names each field that it drops or retypes, and a pending manual cutover outlives later rebuilds.
 
 ## Dropped fields
 Under `dynamic: false` a query on an unmapped field matches nothing, so a `must_not` on it excludes nothing. A rebuild whose mappings omitted

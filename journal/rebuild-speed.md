@@ -1,5 +1,9 @@
 # The speed of a rebuild
 
+2027-01-06. **Decision:** a backfill uses flush-only buffers, and analyzes each distinct word once.
+[cpu-scheduler.md](cpu-scheduler.md) supersedes "Yielding to searches" and the deferred merges, and
+[resource-budgets.md](resource-budgets.md) the limits on disk space.
+
 ## The problem
 At 20 million listings on separate machines (`97da364`), a rebuild from home ran at 26,000 to 38,000 documents/s per region, on
 index nodes that were 85 to 95% busy. A local rebuild in 4 minutes needs 83,000. In the region with the searches, the nodes of 4

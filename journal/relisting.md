@@ -1,6 +1,6 @@
 # Relisted ids and aliases
 
-2027-01-08. Decision: a delete stays final by default. `allow_recreate: always` and `skip_writes_to_deleted` relax that
+2027-01-08. **Decision:** a delete stays final by default. `allow_recreate: always` and `skip_writes_to_deleted` relax that
 for a feed, and change without a rebuild. An alias is a further name in `IndexMetadata`.
 
 ## Problem

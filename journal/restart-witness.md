@@ -1,6 +1,6 @@
 # Restarting while another node is dead
 
-2027-01-08. Log nodes and relays note their promises in `/dev/shm`, and use that witness only when a peer does not answer.
+2027-01-08. **Decision:** log nodes and relays note their promises in `/dev/shm`, and use that witness only when a peer does not answer.
 
 ## The problem
 The [restart rule](log-node-restart.md) treats every disk as possibly old, and so needs every peer. With one of three log

@@ -1,5 +1,8 @@
 # What grows with the node count
 
+2027-01-06. **Decision:** statuses, polls and exchanges are spaced by the node count, each index node has an assigned relay, and shards
+that replay share their reads. [idle-shards.md](idle-shards.md) has later changes to the spacing.
+
 ## Method
 The whole-cluster simulation ran one region with 16 shards, two replicas per index node, three relays and 20 gateways, at the
 default timers. Every message was encoded and counted for 5 s. Counts and bytes are deterministic. CPU is the time of the

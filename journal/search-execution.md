@@ -1,5 +1,8 @@
 # Search execution
 
+2027-01-06. **Decision:** one collector per node, ties broken by the index sort and `_seq_no`, and sources in doc values.
+[batch-executor.md](batch-executor.md) supersedes the execution of queries, and [read-path.md](read-path.md) the spare hits.
+
 ## The problem
 
 Searches are most of the cores at peak: 200,000 a second, 24 hits each, on shards that get a new small segment every

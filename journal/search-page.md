@@ -1,6 +1,6 @@
 # Highlighting, distinct counts and composed searches
 
-2027-01-08. Decision: the options of a result page stay outside the executor. Highlights and doc values come from the
+2027-01-08. **Decision:** the options of a result page stay outside the executor. Highlights and doc values come from the
 hit's source, `min_score` is a query, and the gateway composes groups of hits from ordinary searches at one read point.
 The rejected designs were not built.
 

@@ -1,5 +1,9 @@
 # Searches at the peak
 
+2027-01-06. **Decision:** no cache of responses, and gateways limit their calls to a node that refuses searches.
+[batch-executor.md](batch-executor.md) supersedes the shard figures, [aggregations.md](aggregations.md) the aggregations, and
+[cpu-scheduler.md](cpu-scheduler.md) and [read-path.md](read-path.md) the rest of "Overload".
+
 ## The problem
 
 A distant region must serve 45,000 searches/s on 20 million listings. On separate machines (97da364), 4,500/s took about 4
@@ -81,7 +85,7 @@ The collapse had three causes.
    stall milder for the server, so both columns below use the new generator.
 
 Four index nodes with 400,000 listings pinned to one core, 3,000 searches/s offered, 200 writes/s, `search.queue_size` 400,
-after only 35 s of warm-up. Two runs each, alternating; there was no time for a third. The versions also differ in other work.
+after only 35 s of warm-up. Two runs each, alternating. The versions also differ in other work.
 
 | | before | after |
 | --- | --- | --- |

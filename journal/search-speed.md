@@ -1,10 +1,11 @@
 # Search speed
 
-The executor for conjunctions and the heap copies of postings have been replaced; see [batch-executor.md](batch-executor.md).
+2027-01-06. **Decision:** searches read cached copies of postings and doc values, and gateways batch their exchanges.
+[batch-executor.md](batch-executor.md) supersedes the executor for conjunctions and the heap copies of postings.
 
 ## The problem
 
-A search cost about 3.2 ms of CPU on 2 million listings. T9 needs a fifth of OpenSearch's 2,500 to 2,800 µs.
+A search cost about 3.2 ms of CPU on 2 million listings. The goal is a fifth of OpenSearch's 2,500 to 2,800 µs.
 
 ## Roofline
 

@@ -1,5 +1,8 @@
 # TLS, API keys and `init`
 
+2027-01-06. **Decision:** TLS is required unless a cluster is on loopback and has no certificates. There is no switch. The provider is
+BoringSSL. API keys are hashed in a file that gateways read.
+
 ## The problem
 
 Every port was open to whoever could reach it, and the first runs on separate machines were about to start. Security had to be on

@@ -1,5 +1,7 @@
 # Every replica indexes, or one indexes and the others copy its segments
 
+2027-01-06. **Decision:** every replica indexes. Segments are copied only to create or restore a replica.
+
 ## The problem
 Each copy of a shard inverts, flushes and merges the same documents. Flushes and merges are about two thirds of that cost,
 and their results could be copied inside a region.
@@ -42,14 +44,14 @@ reached seconds for every design and merges often did not end within the run. Th
 ## The decision
 Copying at each tick costs more than indexing twice, because it brings back the flush per tick, and it triples the lag of
 this stage. Copying at each flush does win on CPU: 19 µs per write and copy with two copies, and 26 with five. At 30,000
-writes/s that is 0.6 to 0.8 cores per copy, or 11-15% of the 168 µs that T8 counts. It would also give all copies the same
+writes/s that is 0.6 to 0.8 cores per copy, or 11-15% of the 168 µs that a write costs in [the comparison](peer-comparison.md). It would also give all copies the same
 segments. It is not integrated, for these reasons:
 
 - **LAN.** Each follower receives 100 MB/s at that rate, in bursts of a whole merge.
 - **A follower would depend on its primary.** If that is paused, the follower's buffer grows until it flushes for itself.
   Its segments then differ from every other replica's, and copying can resume only with a whole shard. The same holds after
   each failover, for any follower that had not received the same files. Today a replica needs only the stream, and the loss
-  of one changes nothing for the others (T3).
+  of one changes nothing for the others.
 - **It needs a primary per shard,** with election and fencing, since two primaries would use the same segment names.
 - **A wrong segment would reach every copy,** and copies could no longer be checked against each other.
 

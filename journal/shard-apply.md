@@ -1,5 +1,8 @@
 # Applying the stream to a shard
 
+2027-01-06. **Decision:** a commit is made from a held reader, by hard links, so the writer never commits.
+[memory-segment.md](memory-segment.md) supersedes the flush at each tick and its measurements.
+
 ## The problem
 A replica must open a Lucene reader at exactly each tick, ten times a second, and always keep a durable commit at or
 before the region's read point. The refresh is on the critical path of every write's lag, so nothing slow may precede it.

@@ -1,5 +1,8 @@
 # Failing seeds: routes and registers
 
+2027-01-06. **Outcome:** the failing seeds below were fixed. [lasting-stalls.md](lasting-stalls.md) supersedes the wait of the read
+point at a cutover.
+
 Of the 60 failures in 100,000 seeds (`simulation.md`), these are the 35 with a lasting fault. None lost data or gave a wrong
 answer. Each fix was applied to the commit on which the seed fails, and the seed was replayed.
 

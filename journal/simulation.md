@@ -1,5 +1,8 @@
 # The whole-cluster simulation
 
+2027-01-06. **Decision:** the real protocol classes run in one thread per seed, beside models of Raft and Lucene. Some faults last, and
+progress is demanded during them. The last section dates from 2027-01-08.
+
 ## Problem
 The channel, the read point, the replicas and the sequencer each had a simulation against a model of their neighbours.
 None ran them together, and a process test explores one fault schedule in a minute.

@@ -1,5 +1,8 @@
 # Five regions on two cores
 
+2027-01-06. **Decision:** on four cores or fewer, a local cluster uses `timer_scale: 5` and the first compiler tier, and the demo
+shares one JVM. [cpu-scheduler.md](cpu-scheduler.md) supersedes the priorities of bulk work on an index node.
+
 ## The problem
 
 The demo and the tests must run on two cores. The first complete build started a cluster of two regions in about 10 s on 32 cores. With five regions (15 nodes and the WAN emulator) pinned to two cores by `taskset`, it took four minutes to turn green, and the idle cluster then used both cores fully. In another run no leader was elected in the 100 s that we watched.

@@ -1,6 +1,6 @@
 # Text queries and score functions
 
-2027-01-08. Decision: Lucene's `QueryBuilder` analyzes a text once, under a token limit, into a tree of terms and
+2027-01-08. **Decision:** Lucene's `QueryBuilder` analyzes a text once, under a token limit, into a tree of terms and
 phrases. `FieldGroup` translates that tree for one or several fields. Whatever depends on a shard's dictionary
 (`cross_fields`, fuzzy terms, phrase prefixes) is rewritten to plain term, boost and phrase queries.
 

@@ -1,5 +1,8 @@
 # The tick interval
 
+2027-01-06. **Decision:** 100 ms, and half of that under load. [write-path-lag.md](write-path-lag.md) measured it again at 30,000
+writes/s, and kept it.
+
 ## The problem
 
 A write waits half a tick interval on average, so a shorter one lowers lag. Every tick costs a reader on each shard, a

@@ -1,5 +1,9 @@
 # One total order, and one sequencer
 
+2027-01-06. **Decision:** one order covers all indexes. The leader resolves writes speculatively in parallel, and confirms them
+serially. [write-path-speed.md](write-path-speed.md) supersedes the store's layout, and [write-resend.md](write-resend.md) the handling
+of a lost leader.
+
 ## The problem
 
 Every response carries one watermark that must mean the same on every shard, and a rebuild must be able to cut the key

@@ -1,5 +1,8 @@
 # The transport between nodes
 
+2027-01-06. **Decision:** a framing of our own on Netty, with separate connections for each lane. A write that may have arrived is now
+resent too ([write-resend.md](write-resend.md)).
+
 ## The problem
 
 Four kinds of traffic share each pair of nodes: heartbeats and credits, client requests, live batches and backfill. Earlier measurements on a 250 ms, 200 Mbit/s link showed that one TCP connection carries 78 Mbit/s, barely the live rate, and that unpaced bulk traffic triples the round trip of a small stream. Two callers also need more than "the call failed": a gateway may resend a write only if it certainly did not arrive, and a search must leave a paused replica within 250 ms.

@@ -1,8 +1,11 @@
 # The first runs with 20 million listings
 
+2027-01-06. **Outcome:** these runs led to [rebuild-speed.md](rebuild-speed.md), [heap-budget.md](heap-budget.md),
+[search-peak.md](search-peak.md) and [write-latency.md](write-latency.md). [Performance](../docs/performance.md) has the current figures. `baseline` is commit `4b18d80`.
+
 ## Why
 Every earlier run on separate machines had 2 million listings. Tuning on one machine had left us expecting that a rebuild's CPU would
-be the first limit at full size, and that steady load would look the same. The rig is that of `docs/performance.md`. Its farthest region has six
+be the first limit at full size, and that steady load would look the same. The rig is that of `docs/performance.md` at `d27396d`. Its farthest region has six
 4-core index nodes in place of three of 8 cores, because two generations of four shards do not fit one 24 GiB disk. That choice cost
 more than we expected: each node pays half a core for its tunnel, and one merge takes a quarter of it.
 

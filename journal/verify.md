@@ -1,5 +1,8 @@
 # Verification while writes flow
 
+2027-01-06. **Decision:** each replica leases a snapshot, home names the ids that have changed since, and both sides compare sums of
+the rest.
+
 ## Problem
 
 The home store and a replica are never read at the same position, and neither keeps old states of a document. A plain

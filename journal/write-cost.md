@@ -1,7 +1,10 @@
 # The cost of a write on an index node
 
+2027-01-06. **Decision:** an id filter per segment, a postings merge of our own, a radix sort of terms and an ASCII tokenizer.
+[cpu-scheduler.md](cpu-scheduler.md) has the current merge policy.
+
 ## The problem
-In the first side-by-side comparison an index node used 260 µs per write, which was the whole budget of T8. In a profile
+In the first side-by-side comparison an index node used 260 µs per write, which was the whole budget for twice OpenSearch's efficiency. In a profile
 of one shard of 2.5 million listings, the apply thread had half of the samples, flushes a quarter and merges a quarter.
 A longer run, which reached 18% deleted documents, cost 134 µs per write, of which the apply thread was 40.
 

@@ -1,5 +1,8 @@
 # The latency of a write, and the leader's ceiling
 
+2027-01-06. **Decision:** ticks and batches come sooner under load, the heap is touched at the start, and the leader caches rows and
+sources. [write-path-lag.md](write-path-lag.md) continues this.
+
 ## The problem
 
 On separate machines, at 20 million listings (`97da364`), an acknowledgement took p50 26, p99 72 and p99.9 189 ms at 30,000

@@ -1,5 +1,9 @@
 # The speed of the write path
 
+2027-01-06. **Decision:** the WAN carries full documents, and the store has a dictionary per index and deltas.
+[write-path-lag.md](write-path-lag.md) supersedes the pair codes, and with them these WAN figures. [write-resend.md](write-resend.md)
+has since bounded a write of unknown outcome.
+
 ## The problem
 
 On separate machines the leader took 123 µs of CPU per write, acknowledgements had a p99 of 1.6 s, and a write took 349

@@ -1,6 +1,6 @@
 # Writes that survive their leader
 
-2027-01-08. A gateway resends an unconfirmed write under one request id. Each transmission names one epoch and a deadline
+2027-01-08. **Decision:** a gateway resends an unconfirmed write under one request id. Each transmission names one epoch and a deadline
 on that leader's monotonic clock. Raft entries carry the results as receipts, which log nodes keep only in memory.
 
 ## The problem

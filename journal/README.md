@@ -1,0 +1,100 @@
+# Journal
+
+One entry for each design decision: the problem, each option with its numbers, and what failed. An entry starts with its date and the
+current decision, and names any later entry that supersedes it. The rest describes the code as it was then. For today's behaviour and
+figures, read the [manual](../README.md#documentation).
+
+P1 to P5 are the [promises](../docs/guarantees.md#promises), and I1 to I10 the [invariants](../docs/architecture.md#invariants). In a
+checkout, each entry's harnesses and the patches of its rejected designs are beside it.
+
+| home and writes | topic |
+| --- | --- |
+| [total-order](total-order.md) | One order for all writes, and one sequencer |
+| [consensus-library](consensus-library.md) | Why Ratis, and what it needed |
+| [write-path-speed](write-path-speed.md) | The store's layout; full documents or patches on the WAN |
+| [write-latency](write-latency.md) | The latency of an acknowledgement, and the leader's highest rate |
+| [write-path-lag](write-path-lag.md) | Compression, and the write path's share of the lag |
+| [tick-interval](tick-interval.md) | Lag against CPU |
+| [flow-control](flow-control.md) | When a region's backlog limits writers |
+| [write-resend](write-resend.md) | Executing a write once across a change of leader |
+| [relisting](relisting.md) | Writes to deleted ids; aliases |
+
+| replication | topic |
+| --- | --- |
+| [transport](transport.md) | Framing, lanes and heartbeats; the WAN emulator |
+| [channel](channel.md) | The segment log, subscriptions and the relay tree |
+| [bulk-pacing](bulk-pacing.md) | Sharing a link between backfills and the live stream |
+| [read-point](read-point.md) | A watermark that never decreases, without a leader |
+| [placement](placement.md) | Which node holds which replica |
+| [scale](scale.md) | What grows with the node count |
+
+| index nodes | topic |
+| --- | --- |
+| [shard-apply](shard-apply.md) | A reader at each tick, and commits from readers |
+| [memory-segment](memory-segment.md) | Searching recent documents from memory |
+| [write-cost](write-cost.md) | The CPU time of a write on a replica |
+| [segment-copy](segment-copy.md) | Indexing on every replica, or copying segments |
+| [indexing-rules](indexing-rules.md) | Versioned indexing rules, and the limit on tokens |
+| [source-compression](source-compression.md) | Index size against CPU per hit |
+| [idle-shards](idle-shards.md) | The cost of a tick without writes |
+| [cpu-scheduler](cpu-scheduler.md) | Priorities of replication, searches and rebuilds |
+| [heap-budget](heap-budget.md) | The collector and the page cache during a rebuild |
+| [resource-budgets](resource-budgets.md) | One owner each for heap, disk and file mappings |
+
+| search | topic |
+| --- | --- |
+| [search-execution](search-execution.md) | Ties, rounds and the document format |
+| [search-speed](search-speed.md) | The first search cache, and batched exchanges |
+| [search-peak](search-peak.md) | The first overload; why responses are not cached |
+| [batch-executor](batch-executor.md) | One executor for all queries |
+| [cached-reader](cached-reader.md) | The rejected alternative: Lucene's scorers on the cache |
+| [cache-warming](cache-warming.md) | Filling the cache before a cutover |
+| [read-path](read-path.md) | Routing, retries and overload at the gateway |
+| [live-statistics](live-statistics.md) | Equal scores on every replica |
+| [text-queries](text-queries.md) | `cross_fields`, fuzzy terms and score functions |
+| [aggregations](aggregations.md) | Columnar collection, bounded responses and reused results |
+| [search-page](search-page.md) | Highlighting, distinct counts and composed searches |
+
+| rebuilds | topic |
+| --- | --- |
+| [backfill](backfill.md) | Copying documents while they change |
+| [rebuild-speed](rebuild-speed.md) | The CPU time and disk space of a rebuild |
+| [rebuild-safeguards](rebuild-safeguards.md) | Dropped fields, and pending manual cutovers |
+| [rebuild-rollback](rebuild-rollback.md) | Returning to the previous generation |
+
+| faults and operations | topic |
+| --- | --- |
+| [failover](failover.md) | The time that one failure costs |
+| [log-node-restart](log-node-restart.md) | Restarting on a disk that may be old |
+| [restart-witness](restart-witness.md) | Restarting while another node is dead |
+| [log-catch-up](log-catch-up.md) | A follower's backlog |
+| [disk-faults](disk-faults.md) | Corrupt files and full disks |
+| [membership](membership.md) | Replacing nodes while they serve |
+| [lasting-stalls](lasting-stalls.md) | States from which the cluster did not recover by itself |
+| [backup](backup.md) | Restoring home, and re-seeding the regions |
+| [verify](verify.md) | Comparing replicas with home while writes flow |
+| [security](security.md) | TLS, API keys and `init` |
+| [monitoring](monitoring.md) | Metrics, logs and the status page |
+| [load-inference](load-inference.md) | What `load` infers from a file |
+
+| tests and reviews | topic |
+| --- | --- |
+| [audit](audit.md) | Checking the promises from the client's side |
+| [fault-campaign](fault-campaign.md) | Faults under load on separate machines |
+| [simulation](simulation.md), [simulation-routes](simulation-routes.md) | The whole-cluster simulation, and its failing seeds |
+| [generated-differential](generated-differential.md) | Generated comparisons with OpenSearch |
+| [test-changes](test-changes.md) | Each changed fault test, and whether it is as strict |
+| [design-review](design-review.md) | Independent readings of the code |
+| [ci](ci.md) | Running every test on one machine |
+| [small-machines](small-machines.md) | Five regions on two cores |
+| [aot-cache](aot-cache.md) | The JDK's ahead-of-time cache, which is not used |
+
+| measurements | topic |
+| --- | --- |
+| [lag-measurement](lag-measurement.md) | The benchmark's method |
+| [peer-comparison](peer-comparison.md) | CPU time beside a tuned OpenSearch |
+| [interface-timings](interface-timings.md) | Requests and commands outside the workload |
+| [large-data](large-data.md) | One large shard, and a store beyond memory |
+| [first-cluster-runs](first-cluster-runs.md) | 2 million listings on separate machines |
+| [twenty-million](twenty-million.md) | 20 million listings on separate machines |
+| [regional-peak](regional-peak.md) | One region at its peak search rate |
