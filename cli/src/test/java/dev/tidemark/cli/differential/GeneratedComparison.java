@@ -199,7 +199,8 @@ public final class GeneratedComparison {
 
     private ComparedResponses minimizeSearch(ComparedResponses responses) {
         return sendSearch(RequestMinimizer.minimizeBody(responses.request(), candidate -> {
-            if (!hasTotalOrder(candidate)) {
+            if (!hasTotalOrder(candidate)
+                    || (candidate.has("suggest") && candidate.get("suggest").isEmpty())) {
                 return false;
             }
             ComparedResponses reduced = sendSearch(candidate);

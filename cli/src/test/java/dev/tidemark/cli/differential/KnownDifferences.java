@@ -43,6 +43,9 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                                             .noneMatch(bounds::has))) {
                 return Optional.of("range without bounds on an unsearchable field");
             }
+            if (responses.actual().path("error").toString().contains("which a fuzzy query needs")) {
+                return Optional.of("fuzzy query on doc values");
+            }
             if (responses.actual().path("error").toString().contains("has no positions")
                     && index.getDefinition().toString().contains("synonym")) {
                 return Optional.of("phrase with synonyms on a field without positions");
