@@ -1,5 +1,8 @@
 # An audit from the client's side
 
+2027-01-06. **Decision:** the audit uses only the HTTP API, sends each write once, and checks the recorded history by position instead of
+searching all orders.
+
 ## The problem
 The tests of each module were written by the module's author, who shares its assumptions. The audit was written from the
 promises and the user documents alone, without reading `core`, `transport`, `channel`, `home`, `index` or `gateway`. It
