@@ -31,7 +31,10 @@ inject_fault() {
     empty_disk) stop_node KILL && rm -rf "${data_directory:?}/node" ;;
     old_disk)
       signal_node STOP
-      cp -a "$data_directory/node" "$data_directory/old"
+      mkdir "$data_directory/old"
+      # The files of the index role never change, and a copy of them might not fit the disk.
+      find "$data_directory/node" -mindepth 1 -maxdepth 1 \
+        \( -name index -exec cp -al {} "$data_directory/old" \; -o -exec cp -a {} "$data_directory/old" \; \)
       signal_node CONT
       sleep 3
       stop_node KILL

@@ -103,7 +103,7 @@ List<AtomicLong> subscribeShards(RelayChannelClient client, long afterSeqNo) {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
         AtomicLong position = new AtomicLong();
         CompletableFuture<ChannelClient.Subscription> subscription = new CompletableFuture<>();
-        ShardFilter filter = new ShardFilter(1, HashRange.ofShard(shard, SHARD_COUNT));
+        ShardFilter filter = new ShardFilter(1, 1, HashRange.ofShard(shard, SHARD_COUNT));
         subscription.complete(client.subscribe(afterSeqNo, HISTORY, filter, new ChannelClient.Listener() {
             public void onBatch(Batch batch) {
                 position.set(batch.lastSeqNo());

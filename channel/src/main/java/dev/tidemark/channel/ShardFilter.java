@@ -2,5 +2,9 @@ package dev.tidemark.channel;
 
 import dev.tidemark.core.record.HashRange;
 
-/** Passes ticks, catalog records, and the documents of one index whose id hash is in {@code range}. */
-public record ShardFilter(long indexId, HashRange range) {}
+/**
+ * Passes ticks, catalog records, and the documents of one index whose id hash is in {@code range}.
+ *
+ * @param generation that of the subscribing shard. It selects no records, and only ranks the shard's log reads.
+ */
+public record ShardFilter(long indexId, int generation, HashRange range) {}

@@ -203,7 +203,7 @@ public final class SimulatedChannel {
     public CheckedShard subscribeShard(String region, int shardNumber, int shardCount) {
         RelayChannelClient client = clients.computeIfAbsent(
                 region, _ -> RelayChannelClient.start(network.startRole(region + "-index", Role.INDEX, settings)));
-        ShardFilter filter = new ShardFilter(TestHistory.INDEX_ID, HashRange.ofShard(shardNumber, shardCount));
+        ShardFilter filter = new ShardFilter(TestHistory.INDEX_ID, 1, HashRange.ofShard(shardNumber, shardCount));
         return new CheckedShard(history, client, filter);
     }
 

@@ -53,9 +53,9 @@ final class DecodedLog {
         return decoded != null ? decoded : replayCache.findBatch(afterSeqNo);
     }
 
-    /** As {@link SegmentLog#readBatches}. */
-    void readBatches(long afterSeqNo, Consumer<List<DecodedBatch>> callback) {
-        reads.submitRead(afterSeqNo, callback);
+    /** As {@link SegmentLog#readBatches}. A {@code background} read is for a generation that does not serve. */
+    void readBatches(long afterSeqNo, boolean background, Consumer<List<DecodedBatch>> callback) {
+        reads.submitRead(afterSeqNo, background, callback);
     }
 
     /** Encodes {@code records}, which must be all that pass {@code filter} from the first of them to the last. */

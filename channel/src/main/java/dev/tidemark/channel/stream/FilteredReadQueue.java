@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ final class FilteredReadQueue<T> {
 
     private final BiConsumer<Long, Consumer<T>> reader;
     private final NavigableMap<Long, List<Consumer<T>>> waiting = new TreeMap<>();
+    private final NavigableMap<Long, List<Consumer<T>>> waitingInBackground = new TreeMap<>();
     private final Map<Long, List<Consumer<T>>> running = new HashMap<>();
     private int runningCount;
 
@@ -30,22 +32,30 @@ final class FilteredReadQueue<T> {
         this.reader = reader;
     }
 
-    void submitRead(long afterSeqNo, Consumer<T> callback) {
-        (running.containsKey(afterSeqNo) ? running : waiting)
+    /**
+     * A {@code background} read is for a generation that does not serve. Such shards yield their CPU, and so stay
+     * slightly behind, where they would always precede a serving shard that is far behind.
+     */
+    void submitRead(long afterSeqNo, boolean background, Consumer<T> callback) {
+        (running.containsKey(afterSeqNo) ? running : background ? waitingInBackground : waiting)
                 .computeIfAbsent(afterSeqNo, _ -> new ArrayList<>())
                 .add(callback);
         startReads();
     }
 
     private void startReads() {
-        while (runningCount < MAX_RUNNING_COUNT && !waiting.isEmpty()) {
-            Map.Entry<Long, List<Consumer<T>>> read = waiting.pollLastEntry();
+        while (runningCount < MAX_RUNNING_COUNT && !(waiting.isEmpty() && waitingInBackground.isEmpty())) {
+            long afterSeqNo = (waiting.isEmpty() ? waitingInBackground : waiting).lastKey();
+            List<Consumer<T>> callbacks = new ArrayList<>();
+            for (Map<Long, List<Consumer<T>>> queue : List.of(waiting, waitingInBackground)) {
+                callbacks.addAll(Objects.requireNonNullElse(queue.remove(afterSeqNo), List.of()));
+            }
             runningCount++;
-            running.put(read.getKey(), read.getValue());
-            reader.accept(read.getKey(), result -> {
-                running.remove(read.getKey());
+            running.put(afterSeqNo, callbacks);
+            reader.accept(afterSeqNo, result -> {
+                running.remove(afterSeqNo);
                 // A shard's next read joins the queue before this one leaves it, and so keeps its priority.
-                read.getValue().forEach(callback -> callback.accept(result));
+                callbacks.forEach(callback -> callback.accept(result));
                 runningCount--;
                 startReads();
             });

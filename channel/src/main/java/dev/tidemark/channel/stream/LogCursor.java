@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -104,15 +105,22 @@ abstract class LogCursor<T> {
 
         private final ShardFilter filter;
         private final DecodedLog decodedLog;
+        private final BooleanSupplier background;
         private final List<LogRecord> buffer = new ArrayList<>();
         private long bufferBytes;
         private long sentSeqNo;
         private long bufferedSeqNo;
 
-        Filtered(SegmentLog log, long afterSeqNo, ShardFilter filter, DecodedLog decodedLog) {
+        Filtered(
+                SegmentLog log,
+                long afterSeqNo,
+                ShardFilter filter,
+                DecodedLog decodedLog,
+                BooleanSupplier background) {
             super(log, afterSeqNo);
             this.filter = filter;
             this.decodedLog = decodedLog;
+            this.background = background;
             this.sentSeqNo = afterSeqNo;
         }
 
@@ -124,7 +132,7 @@ abstract class LogCursor<T> {
 
         @Override
         void readItems(long afterSeqNo, Consumer<List<DecodedBatch>> callback) {
-            decodedLog.readBatches(afterSeqNo, callback);
+            decodedLog.readBatches(afterSeqNo, background.getAsBoolean(), callback);
         }
 
         @Override

@@ -134,7 +134,8 @@ public final class Publisher implements AutoCloseable {
             ShardFilter filter = request.filter();
             LogCursor<?> cursor = filter == null
                     ? new LogCursor.Unfiltered(log, request.afterSeqNo())
-                    : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedLog);
+                    : new LogCursor.Filtered(
+                            log, request.afterSeqNo(), filter, decodedLog, () -> hasOlderGeneration(filter));
 
             FrameSender sender = new FrameSender(context, subscriber, request, logRate, retransmitCounter);
             subscription = new Subscription(subscriber, request, sender, cursor);
@@ -234,6 +235,15 @@ public final class Publisher implements AutoCloseable {
                 refuseHistory(subscription.subscriber(), subscription.request());
             }
         }
+    }
+
+    /** Returns whether an older generation of the same index subscribes, which then probably serves the region. */
+    private boolean hasOlderGeneration(ShardFilter filter) {
+        return subscriptions.values().stream()
+                .map(subscription -> subscription.request().filter())
+                .anyMatch(other -> other != null
+                        && other.indexId() == filter.indexId()
+                        && other.generation() < filter.generation());
     }
 
     private boolean hasConflict(Subscribe request) {

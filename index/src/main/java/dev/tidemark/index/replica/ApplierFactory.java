@@ -68,7 +68,13 @@ record ApplierFactory(
                 services.metrics(),
                 services.context().loop()::getNanoTime);
         return new ShardApplier(
-                environment, scope, new ShardFilter(shard.indexId(), getRange()), writer, start, backfill, owner);
+                environment,
+                scope,
+                new ShardFilter(shard.indexId(), shard.generation(), getRange()),
+                writer,
+                start,
+                backfill,
+                owner);
     }
 
     private Backfill.Environment createBackfillEnvironment() {
