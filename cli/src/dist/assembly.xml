@@ -22,7 +22,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
-        <include>journal/*.md</include>
+        <include>journal/**</include>
         <include>models/README.md</include>
         <include>examples/**</include>
       </includes>
