@@ -83,7 +83,38 @@ before and after.
 | The same on huge pages | 678, 676, 607 |
 
 On that shard, 2,767 searches of both mixes and of 23 other shapes gave the same hits, scores and counts as the preceding commit
-without a cache. Pruning and the column index have not been measured apart.
+without a cache.
+
+### Each part by itself
+
+An otherwise idle machine of 32 cores, 22 segments, and eight JVMs at once, each without one part. Of three attempts, only one finished
+for all variants within its 55 s; the figures in parentheses are from another, slower one. Differences under 7% are noise.
+
+| build | mix | `and` | `or` | functions | sorted | distance | browse | facets |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Roofline | 210 | 120 | 210 | 220 | 160 | 90 | 300 | 480 |
+| **Complete** | 431 (606) | 266 | 455 | 477 | 344 | 306 | 526 | 827 |
+| Without pruning by score | 501 | 286 | 569 | 779 | 349 | 311 | 541 | 835 |
+| Without the column index | 448 (649) | 263 | 455 | 478 | 354 | 344 | 637 | 802 |
+| Without dense windows | 442 | 267 | 465 | 488 | 349 | 317 | 575 | 824 |
+| Without sketches | 403 (615) | 254 | 438 | 450 | 333 | 286 | 475 | 746 |
+| Without huge pages | 402 | 254 | 435 | 450 | 324 | 282 | 496 | 732 |
+
+So the mix is at twice its roofline. Sketches and huge pages show no gain of their own here. They should be deleted unless nodes
+with several shards and a contended L3 cache show one. The standard mix took 111, 144 and 99 µs beside those JVMs, and d27396d took
+70, 107 and 71 alone, which overstates the difference by an unknown amount.
+
+[Other shapes](batch-executor/SearchFile.java) in that one attempt, with the most frequent words included, and only 500 searches each
+for the compiler. [OpenSearchHarness](batch-executor/OpenSearchHarness.java) has not yet completed a run, so there is no ratio.
+
+| µs | shapes |
+| --- | --- |
+| Under 400 | Ids; all listings by date, in either order; a price range by date |
+| 550 to 950 | A phrase in titles, prefixes, `exists`, a negation, distance alone, `search_after`, a decay in a category |
+| 1,250 to 1,650 | A keyword sort, `from: 2000`, a phrase prefix |
+| 2,400 to 3,900 | Five frequent words, an exact count, a sloppy phrase as a boost |
+| 8,000 | A phrase in descriptions, whose positions come from the files |
+| 19,500 | Two fuzzy words. On the busy machine signatures had cut that from about 65 to 34 ms, and with a `prefix_length` of 1, scanning only that prefix cut 48, 34, 47 ms to 21, 15, 22. |
 
 ## What failed, and wrong guesses
 
