@@ -27,6 +27,7 @@ objects under `ignore_malformed` and date math in aggregations. After the known 
 | Named date formats rejected unpadded numbers and short fractions | Silently, under `ignore_malformed` |
 | `zero_terms_query` lost its field's boost | A score |
 | A negated word in `simple_query_string` matched nothing if no field was mapped; `docvalue_fields` of geo points had another order | Hits |
+| `pattern_replace` changed the prefixes and fuzzy terms of `simple_query_string` | Missing hits |
 
 The first long run had 101,986 searches on 220 indexes. Its 52 differences were faults of OpenSearch or of the test, or concerned only
 whether an unanswerable query gets 400.

@@ -200,7 +200,7 @@ public final class GeneratedComparison {
     private ComparedResponses minimizeSearch(ComparedResponses responses) {
         return sendSearch(RequestMinimizer.minimizeBody(responses.request(), candidate -> {
             if (!hasTotalOrder(candidate)
-                    || (candidate.has("suggest") && candidate.get("suggest").isEmpty())) {
+                    || (candidate.has("suggest") && (candidate.get("suggest").isEmpty() || !candidate.has("query")))) {
                 return false;
             }
             ComparedResponses reduced = sendSearch(candidate);

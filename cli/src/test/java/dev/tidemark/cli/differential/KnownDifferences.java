@@ -116,12 +116,14 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
             return Optional.empty();
         }
         for (JsonNode range : responses.request().findParents("time_zone")) {
-            if (range.valueStream().anyMatch(bound -> bound.asString().matches("-?\\d{7,}(\\|\\|.*)?|0(\\|\\|.*)?"))) {
+            if (agreesWithoutKey(responses.request(), "time_zone")
+                    && range.valueStream()
+                            .anyMatch(bound -> bound.asString().matches("-?\\d{7,}(\\|\\|.*)?|0(\\|\\|.*)?"))) {
                 return Optional.of("time_zone with an epoch bound");
             }
         }
         String difference = responses.findDifference().orElseThrow();
-        if (difference.matches(".*: expected \".*-\\d+\\.\\d{1,3}(-.*)?\", got .*")) {
+        if (difference.matches(".*: expected \".*-\\d+\\.\\d{1,3}(-.*)?\", got \".*-\\d+\\.\\d{1,3}(-.*)?\"")) {
             return Optional.of("negative, fractional epoch_second");
         }
         if (difference.matches("(?s)[^:]*\\.highlight\\..*")
@@ -147,7 +149,7 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
 
     private Optional<String> explainScores(ComparedResponses responses, String difference) {
         if (responses.request().findValues("function_score").stream().anyMatch(query -> query.has("min_score"))
-                && agreesWithoutBoosts(responses.request())) {
+                && agreesWithoutKey(responses.request(), "boost")) {
             return Optional.of("min_score of a boosted function_score");
         }
         if (difference.startsWith(".aggregations.cardinality#")
@@ -165,10 +167,10 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         return Optional.empty();
     }
 
-    private boolean agreesWithoutBoosts(ObjectNode search) {
+    private boolean agreesWithoutKey(ObjectNode search, String key) {
         ObjectNode copy = search.deepCopy();
-        for (JsonNode parent = copy.findParent("boost"); parent != null; parent = copy.findParent("boost")) {
-            ((ObjectNode) parent).remove("boost");
+        for (JsonNode parent = copy.findParent(key); parent != null; parent = copy.findParent(key)) {
+            ((ObjectNode) parent).remove(key);
         }
         return !copy.equals(search) && searcher.apply(copy).findDifference().isEmpty();
     }

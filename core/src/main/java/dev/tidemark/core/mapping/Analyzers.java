@@ -65,7 +65,8 @@ public final class Analyzers {
                 .forEach(entry ->
                         createComponent("char_filter", entry.getKey(), AnalysisComponents::createCharacterFilter));
         reader.listProperties("filter")
-                .forEach(entry -> createChain(List.of(), AnalysisComponents.Source.KEYWORD, List.of(entry.getKey())));
+                .forEach(entry ->
+                        createChain(List.of(), AnalysisComponents.Source.KEYWORD, List.of(entry.getKey()), false));
         reader.listProperties("analyzer").forEach(entry -> getAnalyzer(entry.getKey()));
         normalizers.put("lowercase", new AnalysisChain(List.of(), KeywordTokenizer::new, LOWERCASE, LOWERCASE));
         reader.listProperties("normalizer")
@@ -177,7 +178,8 @@ public final class Analyzers {
                         definition.listStrings("char_filter"),
                         createComponent(
                                 "tokenizer", definition.getString("tokenizer"), AnalysisComponents::createTokenizer),
-                        definition.listStrings("filter"));
+                        definition.listStrings("filter"),
+                        false);
             case "standard" -> {
                 StandardAnalyzer analyzer =
                         new StandardAnalyzer(AnalysisComponents.getStopWords(definition, "_none_", false));
@@ -226,7 +228,7 @@ public final class Analyzers {
                 throw definition.createError("cannot use the filter [" + name + "], which may not yield one token");
             }
         }
-        return createChain(definition.listStrings("char_filter"), AnalysisComponents.Source.KEYWORD, filterNames);
+        return createChain(definition.listStrings("char_filter"), AnalysisComponents.Source.KEYWORD, filterNames, true);
     }
 
     private static boolean isNormalizingFilter(String type) {
@@ -234,7 +236,10 @@ public final class Analyzers {
     }
 
     private Analyzer createChain(
-            List<String> characterFilterNames, AnalysisComponents.Source tokenizer, List<String> filterNames) {
+            List<String> characterFilterNames,
+            AnalysisComponents.Source tokenizer,
+            List<String> filterNames,
+            boolean isNormalizer) {
         List<Filter<Reader>> characterFilters = characterFilterNames.stream()
                 .map(name -> createComponent("char_filter", name, AnalysisComponents::createCharacterFilter))
                 .toList();
@@ -249,7 +254,8 @@ public final class Analyzers {
                         name,
                         definition -> AnalysisComponents.createTokenFilter(definition, precedingChain, synonyms)));
                 String type = getDefinition("filter", name).path("type").asString();
-                if (isNormalizingFilter(type)) {
+                // As in OpenSearch, an analyzer does not apply pattern_replace to a prefix or a fuzzy term.
+                if (isNormalizingFilter(type) && (isNormalizer || !type.equals("pattern_replace"))) {
                     // With preserve_original, folding would yield two tokens.
                     normalizingFilters.add(
                             type.equals("asciifolding") ? new Filter<>(ASCIIFoldingFilter::new) : filters.getLast());

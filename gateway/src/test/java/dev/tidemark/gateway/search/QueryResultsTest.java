@@ -91,6 +91,18 @@ class QueryResultsTest {
     }
 
     @Test
+    void doesNotApplyPatternReplaceToAPrefix() throws IOException {
+        try (SmallIndex index = new SmallIndex(
+                "'analysis': {'filter': {'single': {'type': 'pattern_replace', 'pattern': 'oo', 'replacement': 'o'}},"
+                        + " 'analyzer': {'default_search': {'tokenizer': 'standard', 'filter': ['single']}}}",
+                "'title': {'type': 'text'}",
+                "{'title': 'woollen'}")) {
+            assertThat(index.searchIds("{'simple_query_string': {'query': 'wool*'}}"))
+                    .containsExactly(1);
+        }
+    }
+
+    @Test
     void doesNotTakeAnEmptyTextForFalse() throws IOException {
         try (SmallIndex index = new SmallIndex(
                 "'number_of_shards': 1", "'sold': {'type': 'boolean'}", "{'sold': false}", "{'sold': ''}")) {
