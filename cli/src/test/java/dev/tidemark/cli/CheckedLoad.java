@@ -65,6 +65,7 @@ final class CheckedLoad implements AutoCloseable {
     private final String index;
     private final Map<String, SavedWrite> lastWritesById = new ConcurrentSkipListMap<>();
     private final Map<String, Long> watermarksByRegion = new ConcurrentHashMap<>();
+    private final Map<String, Integer> requestCountsByRegion = new ConcurrentHashMap<>();
     private final Set<String> idsWithSentDelete = ConcurrentHashMap.newKeySet();
     private final AtomicLong savedSeqNo = new AtomicLong();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -160,12 +161,26 @@ final class CheckedLoad implements AutoCloseable {
     private RestResponse sendRequest(String region, RestRequest request) throws IOException {
         Pause current = pause;
         if (current == null || !current.region().equals(region)) {
-            return cluster.getTarget(region).execute(request);
+            return sendToNextGateway(region, request);
         }
         List<RestTarget> gateways = current.gateways();
         int position = current.requestCount().getAndIncrement() % gateways.size();
         return gateways.get(position)
                 .execute(position == gateways.size() - 1 ? request.withTimeout(MAX_RESPONSE_TIME) : request);
+    }
+
+    /** The region's own target avoids a gateway that has just refused a connection, and would miss its first answers. */
+    private RestResponse sendToNextGateway(String region, RestRequest request) throws IOException {
+        List<RestTarget> gateways = cluster.listGatewayTargets(region);
+        int requestCount = requestCountsByRegion.merge(region, 1, Integer::sum);
+        try {
+            return gateways.get(requestCount % gateways.size()).execute(request);
+        } catch (RequestFailedException e) {
+            if (e.isOutcomeUnknown()) {
+                throw e;
+            }
+            return cluster.getTarget(region).execute(request);
+        }
     }
 
     private Void runWriter(String region) throws IOException, InterruptedException {

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.util.IOUtils;
 import org.awaitility.core.ConditionFactory;
 import tools.jackson.databind.JsonNode;
@@ -34,6 +35,7 @@ final class TestCluster implements AutoCloseable {
 
     private final LocalCluster processes;
     private final RestClient client;
+    private final Map<String, List<RestTarget>> gatewayTargetsByRegion = new ConcurrentHashMap<>();
     private final Map<String, RestTarget> targetsByRegion = Collections.synchronizedMap(new LinkedHashMap<>());
 
     private TestCluster(LocalCluster processes) {
@@ -44,10 +46,11 @@ final class TestCluster implements AutoCloseable {
 
     /** Reads the gateways of each region again, after nodes were added or removed. */
     void refreshTargets() {
-        processes
-                .getEndpoints()
-                .regions()
-                .forEach((name, region) -> targetsByRegion.put(name, client.openTarget(region.gateways())));
+        processes.getEndpoints().regions().forEach((name, region) -> {
+            targetsByRegion.put(name, client.openTarget(region.gateways()));
+            gatewayTargetsByRegion.put(
+                    name, region.gateways().stream().map(client::openTarget).toList());
+        });
     }
 
     static TestCluster start(String name, LocalClusterSpec.Builder spec) throws IOException {
@@ -81,6 +84,11 @@ final class TestCluster implements AutoCloseable {
     /** Returns the gateways of {@code region}. */
     RestTarget getTarget(String region) {
         return targetsByRegion.get(region);
+    }
+
+    /** Returns one target for each gateway of {@code region}. */
+    List<RestTarget> listGatewayTargets(String region) {
+        return gatewayTargetsByRegion.get(region);
     }
 
     RestTarget openTarget(URI gateway) {
