@@ -1,6 +1,6 @@
 # Changed fault tests, and a second reader's verdicts
 
-A fault test that is judged wrong must be replaced by one as strict, and someone who did not write the change checks
+2027-01-08. **Decision:** a fault test that is judged wrong must be replaced by one as strict, and someone who did not write the change checks
 that. The reader of these changes read code, logs and one recorded history, and ran unit tests, but started no cluster.
 
 ## 1. The audit's load on small machines: was less strict, partly restored
