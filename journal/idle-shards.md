@@ -14,6 +14,8 @@ opened at each tick. A profile showed that those threads were only a tenth of th
 | Every index node polled the status of every replica ten times a second. | One interval per 80 replicas, and at most five. |
 | Two thread hand-offs per replica and tick. | A step without documents reuses the snapshot on the event loop, 15 times in 16. |
 
+`RecoveryTest.idleShardSubmitsNoTaskAtMostTicks` covers the last change.
+
 ## Measurements
 One local region of three nodes with all roles, 100 replicas each. Cores per node without the compiler threads, over 10 s, within the JVMs'
 first two minutes. Single runs on a machine with a load average of 60 to 95, so only the large differences mean anything. The changes

@@ -167,9 +167,10 @@ public final class CommitCopy {
                 environment.endpoint().call(peer, Lane.BULK, new DescribeCommitRequest(shard, exact), TIMEOUT),
                 description -> beginTransfer(description, exact),
                 error -> {
-                    if (exact) {
+                    if (exact && environment.serving().getAsBoolean()) {
                         abortCopy(error);
                     } else {
+                        prefetching |= exact;
                         scheduleDescription(PREFETCH_POLL_INTERVAL);
                     }
                 });

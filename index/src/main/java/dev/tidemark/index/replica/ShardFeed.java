@@ -39,6 +39,9 @@ final class ShardFeed implements ShardApplier.Owner {
     private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration PEER_REPLAY_TIMEOUT = Duration.ofSeconds(10);
 
+    /** Covers the restart of a peer, which opens a generation that does not serve up to 60 s after the others. */
+    private static final Duration MAX_PREFETCH_PEER_TIMEOUT = Duration.ofSeconds(90);
+
     private sealed interface Phase {}
 
     private record Opening() implements Phase {}
@@ -70,10 +73,20 @@ final class ShardFeed implements ShardApplier.Owner {
     /** Set from the moment that replay alone no longer suffices until the writer is exact again. */
     private boolean restoring;
 
-    /** A backfill subscribes at or after this position, and a copy source must have reached it. */
+    /** A backfill subscribes at or after this position. */
     private long resumeSeqNo;
 
+    /**
+     * A copy source must have reached this position. A backfill that stops does not raise it, which would disqualify
+     * the peer that the backfill has stopped for.
+     */
+    private long minimumSourceSeqNo;
+
     private long nextCopyNanos;
+    private long copyStartNanos;
+
+    /** When the peer of the running copy was last usable. */
+    private long peerUsableNanos;
 
     ShardFeed(
             ApplierFactory factory,
@@ -100,8 +113,10 @@ final class ShardFeed implements ShardApplier.Owner {
         RegionSnapshot region = regionSupplier.get();
         long beginSeqNo = factory.generation().beginSeqNo();
         resumeSeqNo = region.getLatestSeqNo();
+        minimumSourceSeqNo = resumeSeqNo;
         if (!commits.isEmpty()) {
             resumeSeqNo = Math.max(resumeSeqNo, commits.getLast().getSeqNo());
+            minimumSourceSeqNo = resumeSeqNo;
             openCommit(commits.getLast());
         } else if (shard.generation() == 1 && !new RecoveryPlanner(region, shard).isCopyFasterThanReplay(beginSeqNo)) {
             openWriter(null, factory.getInitialPosition());
@@ -125,8 +140,8 @@ final class ShardFeed implements ShardApplier.Owner {
             pauseRestore(budget.getDiskPressure());
         } else if (phase instanceof Waiting(long sinceNanos)) {
             planRestore(region, sinceNanos, budget);
-        } else if (phase instanceof Copying(CommitCopy copy) && copy.isPrefetching()) {
-            revisePrefetch(region, copy);
+        } else if (phase instanceof Copying(CommitCopy copy)) {
+            reviseCopy(region, copy);
         } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
             RecoveryPlanner planner = new RecoveryPlanner(region, shard);
             if (!region.isRestoredHere(shard)
@@ -251,6 +266,7 @@ final class ShardFeed implements ShardApplier.Owner {
         restoring = true;
         // A subscription that began before a record in the writer could end exact at a tick before that record.
         resumeSeqNo = Math.max(resumeSeqNo, Math.max(gapEndSeqNo, applier.getDispatchedSeqNo()));
+        minimumSourceSeqNo = Math.max(minimumSourceSeqNo, gapEndSeqNo);
         idlePosition = applier.getPosition();
         phase = new Opening();
         applier.stop(_ -> enterWaiting());
@@ -285,18 +301,30 @@ final class ShardFeed implements ShardApplier.Owner {
         }
     }
 
-    private void revisePrefetch(RegionSnapshot region, CommitCopy copy) {
+    private void reviseCopy(RegionSnapshot region, CommitCopy copy) {
         RecoveryPlanner planner = new RecoveryPlanner(region, shard);
         List<String> sources = listCopySources(planner);
-        if (region.isRestoredHere(shard) && sources.contains(copy.getPeerNode())) {
-            if (!region.isBuildingOtherShards(shard)) {
-                copy.endPrefetch();
-            }
-        } else if (!region.isRestoredHere(shard)
-                || !sources.isEmpty()
-                || !findPrefetchSource(planner).equals(Optional.of(copy.getPeerNode()))) {
-            copy.cancelCopy();
+        boolean peerExact = sources.contains(copy.getPeerNode());
+        boolean peerUsable =
+                peerExact || (sources.isEmpty() && findPrefetchSource(planner).equals(Optional.of(copy.getPeerNode())));
+        if (peerUsable) {
+            peerUsableNanos = context.loop().getNanoTime();
         }
+        if (!copy.isPrefetching()) {
+            return;
+        }
+        boolean awaitsPeer = sources.isEmpty() && !region.isServed(shard) && !hasPeerTimedOut();
+        if (!region.isRestoredHere(shard) || !(peerUsable || awaitsPeer)) {
+            copy.cancelCopy();
+        } else if (peerExact && !region.isBuildingOtherShards(shard)) {
+            copy.endPrefetch();
+        }
+    }
+
+    /** The timeout is the age of the copy, which approximates the time that a new backfill needs for the same files. */
+    private boolean hasPeerTimedOut() {
+        long timeoutNanos = Math.min(peerUsableNanos - copyStartNanos, MAX_PREFETCH_PEER_TIMEOUT.toNanos());
+        return context.loop().getNanoTime() - peerUsableNanos >= timeoutNanos;
     }
 
     private Optional<String> findPrefetchSource(RecoveryPlanner planner) {
@@ -306,7 +334,7 @@ final class ShardFeed implements ShardApplier.Owner {
 
     /** A peer that the relays reach may be out of this node's reach. Waiting for it could stall the read point. */
     private List<String> listCopySources(RecoveryPlanner planner) {
-        return planner.listCopySources(resumeSeqNo).stream()
+        return planner.listCopySources(minimumSourceSeqNo).stream()
                 .filter(context.endpoint()::isResponsive)
                 .toList();
     }
@@ -323,6 +351,8 @@ final class ShardFeed implements ShardApplier.Owner {
 
     private void startCopy(String peerNode, boolean prefetching) {
         NodeServices services = factory.services();
+        copyStartNanos = context.loop().getNanoTime();
+        peerUsableNanos = copyStartNanos;
         CommitCopy.Environment environment = new CommitCopy.Environment(
                 context.endpoint(),
                 factory.getExecutors().disk(),

@@ -70,8 +70,12 @@ final class ModelHome {
 
     void appendTickIfNeeded() {
         if (ticks.lastKey() != seqNo) {
-            appendBatch(List.of(createTick()));
+            appendTick();
         }
+    }
+
+    void appendTick() {
+        appendBatch(List.of(createTick()));
     }
 
     /** Begins a rebuild, and aborts the one in progress. */

@@ -30,6 +30,10 @@ final class ModelRelay {
 
     final Map<String, Map<ShardId, ReplicaStatus>> statusesByNode = new TreeMap<>();
     final Set<String> liveNodes = new TreeSet<>();
+
+    /** The count of positions by which the subscriptions of a node stay behind the head. */
+    final Map<String, Long> lagsByNode = new TreeMap<>();
+
     private final ModelHome home;
     private final NavigableMap<Long, Long> holeEndsByStart = new TreeMap<>();
     private long headSeqNo;
@@ -94,8 +98,8 @@ final class ModelRelay {
                 point, getCatalog(point), getCatalog(getLatestTick()), getLatestTick(), replicas, nanoTime);
     }
 
-    ChannelClient createClient(EventLoop loop) {
-        return (afterSeqNo, _, filter, listener) -> new ModelSubscription(loop, afterSeqNo, filter, listener);
+    ChannelClient createClient(String node, EventLoop loop) {
+        return (afterSeqNo, _, filter, listener) -> new ModelSubscription(node, loop, afterSeqNo, filter, listener);
     }
 
     private Catalog getCatalog(Tick tick) {
@@ -103,6 +107,7 @@ final class ModelRelay {
     }
 
     private final class ModelSubscription implements ChannelClient.Subscription {
+        private final String node;
         private final ShardFilter filter;
         private final ChannelClient.Listener listener;
         private final EventLoop.Timer timer;
@@ -110,7 +115,9 @@ final class ModelRelay {
         private boolean atGap;
         private int credit = CREDIT_BATCH_COUNT;
 
-        ModelSubscription(EventLoop loop, long afterSeqNo, ShardFilter filter, ChannelClient.Listener listener) {
+        ModelSubscription(
+                String node, EventLoop loop, long afterSeqNo, ShardFilter filter, ChannelClient.Listener listener) {
+            this.node = node;
             this.filter = filter;
             this.listener = listener;
             sentSeqNo = afterSeqNo;
@@ -133,7 +140,7 @@ final class ModelRelay {
         }
 
         private void sendBatches() {
-            while (sentSeqNo < headSeqNo && credit > 0) {
+            while (sentSeqNo < headSeqNo - lagsByNode.getOrDefault(node, 0L) && credit > 0) {
                 Map.Entry<Long, Long> hole = holeEndsByStart.floorEntry(sentSeqNo);
                 if (sentSeqNo < retainedFromSeqNo || (hole != null && sentSeqNo < hole.getValue())) {
                     atGap = gapDeferred;

@@ -199,15 +199,7 @@ class RecoveryTest {
 
     @Test
     void copyOnlyTakesFilesUntilEveryShardIsBuiltAndKeepsThemInAPause() throws IOException {
-        region.home.beginRebuild(Generation.Source.HOME, List.of(List.of("a", "b"), List.of("c", "a")), "text");
-        ShardId otherShard = new ShardId(ModelHome.INDEX_ID, 2, 1);
-        region.awaitCondition(
-                "progress",
-                () -> region.relay.statusesByNode.get("c").values().stream()
-                        .anyMatch(status -> status.shard().equals(otherShard) && status.documentsDone() > 0));
-        region.processes.get("c").storage().pressure = DiskPressure.LOW_SPACE;
-        region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
-        region.simulation.runFor(Duration.ofSeconds(8));
+        beginRebuildWithPausedShard();
         assertThat(getTargetStatus("b").appliedSeqNo()).isZero();
 
         VolatileStorage storage = region.processes.get("b").storage();
@@ -221,6 +213,47 @@ class RecoveryTest {
         region.awaitCondition(
                 "cutover", () -> region.home.getIndex().generations().size() == 1);
         region.awaitConvergence();
+    }
+
+    @Test
+    void backfillThatYieldsToALaggingPeerCopiesItsCommit() throws IOException {
+        region.crashNode("b");
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
+        region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+        // 12 s of writes, which exceeds the timeout for a peer's replay.
+        region.relay.lagsByNode.put("a", 840L);
+        region.simulation.runFor(Duration.ofSeconds(15));
+        region.cutsOver = false;
+        region.startNode("b", region.createDisk());
+        region.awaitCondition("a second backfill", () -> getTargetStatus("b").documentsDone() > 0);
+        region.simulation.runFor(Duration.ofSeconds(9));
+        assertThat(getTargetStatus("b").state()).isEqualTo(ReplicaStatus.State.FOLLOWING);
+        assertThat(region.processes.get("b").metrics().copiedBytes().count()).isPositive();
+    }
+
+    @Test
+    void copyKeepsItsFilesWhileItsPeerRestarts() throws IOException {
+        beginRebuildWithPausedShard();
+        VolatileStorage storage = region.processes.get("b").storage();
+        String directory = storage.describeShard(getTargetStatus("b").shard());
+        Path disk = region.crashNode("a");
+        List<Path> copiedFiles = storage.listCommitFiles().stream()
+                .filter(file -> file.startsWith(directory))
+                .toList();
+        region.simulation.runFor(Duration.ofSeconds(8));
+        assertThat(copiedFiles).isNotEmpty().isSubsetOf(storage.listCommitFiles());
+        region.startNode("a", disk);
+        region.processes.get("c").storage().pressure = DiskPressure.NONE;
+        region.awaitConvergence();
+        assertThat(region.processes.get("b").metrics().backfilledDocuments().count())
+                .isZero();
+    }
+
+    @Test
+    void copyRunsTheBackfillIfItsPeerStaysDown() throws IOException {
+        beginRebuildWithPausedShard();
+        region.crashNode("a");
+        region.awaitCondition("takeover", () -> getTargetStatus("b").exactFromSeqNo() > 0);
     }
 
     @Test
@@ -383,6 +416,35 @@ class RecoveryTest {
                 "floor at the head",
                 () -> region.listStatuses().stream()
                         .allMatch(status -> status.replayFloorSeqNo() == region.home.getSeqNo()));
+    }
+
+    /** Only a task on the live executor opens a reader. */
+    @Test
+    void idleShardSubmitsNoTaskAtMostTicks() {
+        region.writing = false;
+        region.simulation.runFor(Duration.ofSeconds(5));
+        region.liveTaskCount = 0;
+        int tickCount = 160;
+        for (int i = 0; i < tickCount; i++) {
+            region.home.appendTick();
+            region.simulation.runFor(Duration.ofMillis(100));
+            assertThat(region.relay.countHolders(SHARD, region.relay.getLatestTick()))
+                    .isEqualTo(2);
+        }
+        assertThat(region.liveTaskCount / 2).as("tasks per replica").isBetween(1, tickCount / 4);
+    }
+
+    /** Leaves shard 0 built on node a and prefetched by node b, and the backfill of shard 1 paused on node c. */
+    private void beginRebuildWithPausedShard() {
+        region.home.beginRebuild(Generation.Source.HOME, List.of(List.of("a", "b"), List.of("c", "a")), "text");
+        ShardId otherShard = new ShardId(ModelHome.INDEX_ID, 2, 1);
+        region.awaitCondition(
+                "progress",
+                () -> region.relay.statusesByNode.get("c").values().stream()
+                        .anyMatch(status -> status.shard().equals(otherShard) && status.documentsDone() > 0));
+        region.processes.get("c").storage().pressure = DiskPressure.LOW_SPACE;
+        region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+        region.simulation.runFor(Duration.ofSeconds(8));
     }
 
     private void restartReplicas() throws IOException {

@@ -77,6 +77,10 @@ final class SimulatedRegion implements AutoCloseable {
     final ModelRelay relay;
     boolean writing = true;
     boolean cutsOver = true;
+
+    /** The count of tasks on the live executors, which apply records and open and release snapshots. */
+    int liveTaskCount;
+
     private final SimulatedNetwork network;
     private final Path root;
     private int diskCount;
@@ -122,12 +126,16 @@ final class SimulatedRegion implements AutoCloseable {
         EventLoop loop = context.loop();
         IndexMetrics metrics = IndexMetrics.registerMeters(new SimpleMeterRegistry());
         VolatileStorage storage = new VolatileStorage(disk, metrics);
+        Executor liveExecutor = task -> {
+            liveTaskCount++;
+            createExecutor(loop, 20).execute(task);
+        };
         NodeServices services = new NodeServices(
                 context,
                 storage,
-                relay.createClient(loop),
+                relay.createClient(node, loop),
                 request -> fetchFromHome(loop, request),
-                new IndexExecutors(createExecutor(loop, 20), createExecutor(loop, 300), createExecutor(loop, 60)),
+                new IndexExecutors(liveExecutor, createExecutor(loop, 300), createExecutor(loop, 60)),
                 metrics);
         relay.statusesByNode.put(node, new LinkedHashMap<>());
         relay.liveNodes.add(node);
