@@ -183,7 +183,34 @@ The first probe counted retransmissions as sent bytes, and so never ended after 
 **Not kept: a rate that stays near what the link has shown,** starting at 32 Mbit/s and growing by 25% per round. It is safer on a slow link with a
 short queue, but a jump from idle to 70 Mbit/s then cost 949 ms of lag instead of 265. The pacer therefore still assumes 128 Mbit/s until the link queues.
 
+## Lag that grew after a link had healed
+
+In a fault campaign at 30,000 writes/s, a region was cut off from home for 10 s, and its lag peaked at 6.6 s about 10 s after the link had healed.
+Its relay's log shows that the link's stage was behind: one new parent delivered 16,000 records/s for 4.6 s, and after 12 s with the next,
+the relay still lacked 100,000 records. The pacer's rate was not recorded, so the cause is inferred from the code and a simulation.
+
+The floor was set only in a round without a backlog. A new subscription starts with a backlog, so it had none, and one blocked round removed that
+of an established one. Whatever TCP delivered in slow start, or while it repaired losses, then became the rate, and regrowth took about 4 s.
+The simulated link has no congestion window, so no test had shown it.
+
+**The floor is now the highest rate that the link has carried in the last 4 s,** and at most 1.4 times the log's. A round counts 1.4 times without a backlog
+and 0.85 times with one, so a queue still drains. A subscriber that was recently current starts with the log's rate as its first sample.
+The rule for blocked rounds is gone. A link that really is slow is protected during those 4 s by the stop for overdue frames.
+
+`SharedLinkTest`'s link, with 82 Mbit/s, a backfill, and 10% of messages reordered and duplicated. The parent is killed, and a lower capacity represents TCP:
+
+| reduced throughput | maximum lag, before | after | lag under 350 ms again, before | after |
+| --- | --- | --- | --- | --- |
+| 30 Mbit/s for 1 s | 2.5 s | 1.0 s | 7 s later | 1 s |
+| 40 Mbit/s for 2 s | 3.6 s | 1.5 s | over 7 s | 3 s |
+| 30 Mbit/s for 2 s, from 1 s after the kill | 2.5 s | 1.6 s | 6 s | 3 s |
+
+On `CapacitySimulationTest`'s link of 2 Mbit/s, the goodput is unchanged, and the peak lag after the repair rose from 18.2 to 18.7 s.
+
 ## Known limits
+- If a link with a short queue falls below the write rate, losses delay the statuses, and the relay tries each log node in turn. In the simulation,
+  which has no congestion window, 82 Mbit/s on a link of 60 then delivered almost nothing for 8 s, and the rate needed 5 s to recover afterwards.
+- A subscriber that is over 4 s behind starts without a floor. If its probe meets TCP's slow start, its lag grows for about 4 s longer.
 - On a link under 128 Mbit/s with a short queue, the first large burst of writes overflows the queue.
 - With the live stream above half of a link that is shared per host, finding the capacity can cost it two round trips.
 - The bulk lane takes about 15 s to fill a 200 Mbit/s link. A sender that is short of CPU looks like a queue, and slows it.

@@ -26,6 +26,9 @@ final class SendPacer {
     private static final double SMOOTHING_RATE_FACTOR = 1.4;
     private static final double MIN_SMOOTHING_BYTES_PER_SECOND = 4e6;
 
+    /** TCP delivers far less than the link's capacity for up to this long, in slow start or after several losses. */
+    private static final Duration FLOOR_WINDOW = Duration.ofSeconds(4);
+
     private static final double MIN_DECREASE_FACTOR = 0.85;
     private static final double GROWTH_STEP = 0.01;
     private static final double MAX_GROWTH = 0.08;
@@ -41,8 +44,8 @@ final class SendPacer {
     private double bytesPerSecond;
     private double growth = MAX_GROWTH;
 
-    /** Follows what the link delivers without a backlog, so that a queue of other traffic cannot starve the stream. */
-    private double floorBytesPerSecond;
+    /** Rates that the link has recently carried, including the headroom of a stream without a backlog. */
+    private final WindowedMaximum floorBytesPerSecond = new WindowedMaximum(FLOOR_WINDOW);
 
     private double budgetBytes;
     private double previousDeliveredBytesPerSecond;
@@ -61,8 +64,8 @@ final class SendPacer {
     SendPacer(LogRate logRate, long afterSeqNo, long nowNanos) {
         this.logRate = logRate;
         probing = !logRate.isRecent(afterSeqNo);
-        bytesPerSecond = Math.max(
-                INITIAL_BYTES_PER_SECOND, probing ? 0 : SMOOTHING_RATE_FACTOR * logRate.getSustainedBytesPerSecond());
+        double carriedRate = probing ? 0 : SMOOTHING_RATE_FACTOR * logRate.getSustainedBytesPerSecond();
+        bytesPerSecond = Math.max(INITIAL_BYTES_PER_SECOND, floorBytesPerSecond.addSample(carriedRate, nowNanos));
         budgetBytes = bytesPerSecond * BURST_SECONDS;
         refillNanos = nowNanos;
         roundStartNanos = nowNanos;
@@ -128,7 +131,7 @@ final class SendPacer {
         }
         double deliveredBytesPerSecond =
                 (receivedBytes - roundStartReceivedBytes) * NANOS_PER_SECOND / (nowNanos - roundStartNanos);
-        bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, computeNextRate(deliveredBytesPerSecond));
+        bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, computeNextRate(deliveredBytesPerSecond, nowNanos));
         previousDeliveredBytesPerSecond = deliveredBytesPerSecond;
         startRound(receivedBytes, nowNanos);
     }
@@ -142,12 +145,16 @@ final class SendPacer {
         blocked = false;
     }
 
-    private double computeNextRate(double deliveredBytesPerSecond) {
+    private double computeNextRate(double deliveredBytesPerSecond, long nowNanos) {
         // One blocked round may be a pause of the subscriber, after which the link is as fast as before.
-        if (!limited && !(blocked && previouslyBlocked)) {
-            floorBytesPerSecond =
-                    SMOOTHING_RATE_FACTOR * Math.min(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
-            return Math.max(bytesPerSecond, floorBytesPerSecond);
+        boolean backlogged = limited || (blocked && previouslyBlocked);
+        double carriedRate = (backlogged ? MIN_DECREASE_FACTOR : SMOOTHING_RATE_FACTOR)
+                * Math.min(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
+        double floorRate = Math.min(
+                floorBytesPerSecond.addSample(carriedRate, nowNanos),
+                SMOOTHING_RATE_FACTOR * logRate.getPeakBytesPerSecond());
+        if (!backlogged) {
+            return Math.max(bytesPerSecond, carriedRate);
         }
         long queueNanos = roundMinimumNanos - baseNanos;
         // On a slow link, a single frame delays the next message.
@@ -157,9 +164,8 @@ final class SendPacer {
             // A loss holds deliveries back in one round, and releases them in the next.
             double capacity = Math.max(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
             double drainingRate = Math.max(MIN_DECREASE_FACTOR, 1 - queueNanos / NANOS_PER_SECOND) * capacity;
-            floorBytesPerSecond = blocked ? 0 : floorBytesPerSecond;
             growth = 0;
-            return Math.min(bytesPerSecond, Math.max(floorBytesPerSecond, drainingRate));
+            return Math.min(bytesPerSecond, Math.max(floorRate, drainingRate));
         }
         growth = bytesPerSecond < INITIAL_BYTES_PER_SECOND
                 ? Math.min(MAX_RECOVERY_GROWTH, growth * (1 + MAX_RECOVERY_GROWTH) + GROWTH_STEP)

@@ -102,6 +102,25 @@ class SharedLinkTest {
         assertThat(runLiveStream("after replay", 1).maxLagMs()).isLessThan(300);
     }
 
+    /** The link has no congestion window, so {@code reducedMegabits} represents TCP's slow start or loss recovery. */
+    @ParameterizedTest
+    @CsvSource({"0, 40", "1, 30"})
+    void catchesUpAsSoonAsANewParentsThroughputRecovers(int delaySeconds, int reducedMegabits) {
+        liveMegabits = 82;
+        bursty = true;
+        channel.network.setMessageFaults(new MessageFaults(0.1, 0.1, 0));
+        startBackfill();
+        runLiveStream("start", 5);
+        channel.killNode(channel.getLink("eu-1").parentNode());
+        runLiveStream("new parent", delaySeconds);
+        link.setCapacity(reducedMegabits);
+        runLiveStream("reduced", 2);
+        link.setCapacity(200);
+
+        assertThat(runLiveStream("recovered", 4).maxLagMs()).isLessThan(2_000);
+        assertThat(runLiveStream("current", 1).maxLagMs()).isLessThan(350);
+    }
+
     @Test
     void losesOneRoundTripToRandomLoss() {
         link.setQueueing(Queueing.PER_HOST);
