@@ -59,6 +59,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | --- | --- |
 | [backfill](backfill.md) | Copying documents while they change |
 | [rebuild-speed](rebuild-speed.md) | The CPU time and disk space of a rebuild |
+| [rebuild-takeover](rebuild-takeover.md) | When a copy waits for its peer, and when it builds the shard itself |
 | [rebuild-safeguards](rebuild-safeguards.md) | Dropped fields, and pending manual cutovers |
 | [rebuild-rollback](rebuild-rollback.md) | Returning to the previous generation |
 
