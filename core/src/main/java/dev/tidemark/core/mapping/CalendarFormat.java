@@ -91,7 +91,8 @@ final class CalendarFormat implements DateFormat.Alternative {
         String namedPattern = optionalTime || baseName.equals("date_time") ? ISO_PATTERN : NAMED_PATTERNS.get(baseName);
         printer = compilePattern(namedPattern == null ? name : namedPattern);
         checksLetters = namedPattern == null && indexingVersion >= 2;
-        zoneRequired = !optionalTime && namedPattern != null && namedPattern.endsWith("X");
+        zoneRequired =
+                !optionalTime && namedPattern != null && namedPattern.endsWith("X") && !hasOptionalSecondsAndZone();
         if (optionalTime) {
             parser = createIsoParser();
         } else if (namedPattern != null && indexingVersion >= 2) {
@@ -237,9 +238,13 @@ final class CalendarFormat implements DateFormat.Alternative {
         }
     }
 
+    private boolean hasOptionalSecondsAndZone() {
+        return name.equals("date_time_no_millis") && indexingVersion >= 2;
+    }
+
     /** Returns a parser for a named format. Its fraction has any length, and only a strict one needs leading zeros. */
     private DateTimeFormatter createNamedParser(String printedPattern) {
-        boolean optionalSeconds = printedPattern.equals(ISO_PATTERN);
+        boolean optionalSeconds = printedPattern.equals(ISO_PATTERN) || hasOptionalSecondsAndZone();
         String pattern =
                 printedPattern.replace("X", "").replace(".SSS", "").replace(":ss", optionalSeconds ? "[:ss[" : ":ss");
         DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
@@ -258,7 +263,7 @@ final class CalendarFormat implements DateFormat.Alternative {
         if (optionalSeconds) {
             builder.optionalEnd().optionalEnd();
         }
-        return zoneRequired
+        return printedPattern.endsWith("X")
                 ? appendZone(builder)
                 : builder.toFormatter(Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
     }

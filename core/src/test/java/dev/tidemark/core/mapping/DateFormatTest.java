@@ -1,6 +1,7 @@
 package dev.tidemark.core.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -51,6 +52,22 @@ class DateFormatTest {
     void acceptsUnpaddedNumbersAndAnyFractionInNamedFormats(String format, String text, Instant expected) {
         assertThat(DateFormat.parseFormat(format).parseMillis(text, false, ZoneOffset.UTC))
                 .isEqualTo(expected.toEpochMilli());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2020-12-31T16:05Z, 2020-12-31T16:05:00Z",
+        "2020-12-31T16:05+0100, 2020-12-31T15:05:00Z",
+        "2020-12-31T16:05, 2020-12-31T13:05:00Z",
+        "2020-12-31T16:05:07, 2020-12-31T13:05:07Z"
+    })
+    void requiresSecondsAndZoneOnlyInStrictDateTimeNoMillis(String text, Instant expected) {
+        ZoneOffset defaultZone = ZoneOffset.ofHours(3);
+        assertThat(DateFormat.parseFormat("date_time_no_millis").parseMillis(text, false, defaultZone))
+                .isEqualTo(expected.toEpochMilli());
+        assertThatIllegalArgumentException()
+                .isThrownBy(() ->
+                        DateFormat.parseFormat("strict_date_time_no_millis").parseMillis(text, false, defaultZone));
     }
 
     @Test
