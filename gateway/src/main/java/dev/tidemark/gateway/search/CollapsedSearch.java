@@ -119,6 +119,10 @@ final class CollapsedSearch {
     }
 
     private CompletableFuture<Void> addInnerHits(List<ObjectNode> page) {
+        // As in OpenSearch, the inner hits of a search without a query have the score 0.
+        JsonNode query = body.hasNonNull("query")
+                ? body.get("query")
+                : createQuery("match_all", Json.MAPPER.createObjectNode().put("boost", 0));
         List<TopHitsSearches.Target> targets = new ArrayList<>();
         for (ObjectNode hit : page) {
             JsonNode key = getKey(hit);
@@ -132,7 +136,7 @@ final class CollapsedSearch {
             for (JsonNode options : innerHits) {
                 targets.add(new TopHitsSearches.Target(
                         options,
-                        addFilters(body.get("query"), filters),
+                        addFilters(query, filters),
                         hit.withObjectProperty("inner_hits")
                                 .putObject(options.get("name").asString())));
             }

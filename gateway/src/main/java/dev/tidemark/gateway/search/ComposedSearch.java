@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,7 +33,9 @@ final class ComposedSearch {
         TopHitsSearches topHits = new TopHitsSearches(searches);
         List<TermSuggester> suggesters =
                 suggest == null ? List.of() : TermSuggester.parseSuggesters(suggest, searches.getSchema());
-        if (suggest != null && Stream.of("query", "aggs", "aggregations").noneMatch(search.body()::has)) {
+        if (suggest != null
+                && !body.has("query")
+                && TopHitsSearches.getChildren(search.body()).isEmpty()) {
             // As in OpenSearch, a request for suggestions alone has no hits.
             body.putObject("query").putObject("match_none");
         }

@@ -48,7 +48,8 @@ final class TopHitsSearches {
         checkDefinitions(searches.parent().body());
     }
 
-    private static JsonNode getChildren(JsonNode parent) {
+    /** Returns the aggregations of a search body, or the sub-aggregations of an aggregation. */
+    static JsonNode getChildren(JsonNode parent) {
         return parent.path(getChildrenKey(parent));
     }
 

@@ -61,6 +61,35 @@ class SearchPageTest {
     }
 
     @Test
+    void omitsABlankLeadingFragment() throws IOException {
+        try (SmallIndex blank = new SmallIndex(
+                "'number_of_shards': 1",
+                PROPERTIES,
+                "{'title': ' '}",
+                "{'title': ['', '']}",
+                "{'title': [' ', 'coat']}",
+                "{'title': ['', 'hat']}")) {
+            assertThat(blank.executeSearch("{'highlight': {'fields': {'title': {'no_match_size': 10}}}}")
+                            .findValues("highlight"))
+                    .containsExactly(SearchFixture.parseJson("{'title': ['hat']}"));
+        }
+    }
+
+    @Test
+    void truncatesAMatchThatExceedsTheFragmentSize() throws IOException {
+        try (SmallIndex untokenized = new SmallIndex(
+                "'number_of_shards': 1",
+                "'title': {'type': 'text', 'analyzer': 'keyword'}",
+                "{'title': 'red wool coat'}")) {
+            assertThat(untokenized
+                            .executeSearch(
+                                    "{'query': {'prefix': {'title': 'red'}}, 'highlight': {'fields': {'title': {'fragment_size': 5}}}}")
+                            .findValues("highlight"))
+                    .containsExactly(SearchFixture.parseJson("{'title': ['<em>red wool</em>']}"));
+        }
+    }
+
+    @Test
     void stopsHighlightingARepetitivePhraseAtTheTimeout() throws IOException {
         try (SmallIndex repetitive =
                 new SmallIndex("'number_of_shards': 1", PROPERTIES, "{'title': '" + "x y ".repeat(50_000) + "'}")) {
@@ -113,6 +142,14 @@ class SearchPageTest {
     }
 
     @Test
+    void scoresInnerHitsOnlyByTheQuery() {
+        String collapse = "'collapse': {'field': 'brand', 'inner_hits': {'name': 'others'}}";
+        String pointer = "/hits/hits/0/inner_hits/others/hits/hits/0/_score";
+        assertResult("{" + collapse + "}", pointer, "0.0");
+        assertResult("{'query': {'match_all': {}}, " + collapse + "}", pointer, "1.0");
+    }
+
+    @Test
     void returnsTheTopHitsOfEachBucket() {
         String topHits = "'aggs': {'best': {'top_hits': {'size': 1, 'sort': {'price': 'desc'}}}}";
         assertResult(
@@ -130,6 +167,14 @@ class SearchPageTest {
                 [{'text': 'woll', 'offset': 0, 'length': 4,
                   'options': [{'text': 'wool', 'score': 0.75, 'freq': 2}, {'text': 'wood', 'score': 0.5, 'freq': 1}]},
                  {'text': 'wood', 'offset': 5, 'length': 4, 'options': []}]""");
+    }
+
+    @Test
+    void returnsHitsWithSuggestionsOnlyForAQueryOrAnAggregation() {
+        String search = "{'suggest': {'s': {'text': 'woll', 'term': {'field': 'title'}}}, %s}";
+        assertResult(search.formatted("'aggs': {}"), "/hits/total/value", "0");
+        assertResult(search.formatted("'aggregations': {'a': {'min': {'field': 'price'}}}"), "/hits/total/value", "5");
+        assertResult(search.formatted("'query': {'match_all': {}}"), "/hits/total/value", "5");
     }
 
     @Test

@@ -128,7 +128,8 @@ final class FragmentBuilder {
         PassageBoundaries boundaries = new PassageBoundaries(text, wholeValues, options.fragmentSize());
         List<Passage> passages = findPassages(text, boundaries);
         if (passages.isEmpty() && options.noMatchSize() > 0) {
-            return List.of(formatPassage(text, boundaries.createLeadingPassage(options.noMatchSize()), budget));
+            String fragment = formatPassage(text, boundaries.createLeadingPassage(options.noMatchSize()), budget);
+            return fragment.isBlank() ? List.of() : List.of(fragment);
         }
         PassageScorer scorer = new PassageScorer();
         passages.forEach(passage -> passage.setScore(scorer.score(passage, text.length())));
@@ -147,7 +148,7 @@ final class FragmentBuilder {
                 deadlineCheck.run();
                 if (passages.isEmpty()
                         || matches.startOffset() >= passages.getLast().getEndOffset()) {
-                    passages.add(boundaries.createPassage(matches.startOffset(), matches.endOffset()));
+                    passages.add(boundaries.createPassage(matches.startOffset()));
                 }
                 passages.getLast()
                         .addMatch(matches.startOffset(), matches.endOffset(), matches.getTerm(), matches.freq());

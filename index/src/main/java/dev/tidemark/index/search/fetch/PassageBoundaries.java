@@ -29,7 +29,7 @@ final class PassageBoundaries {
         this.fragmentSize = Math.min(fragmentSize, text.length());
     }
 
-    Passage createPassage(int matchStart, int matchEnd) {
+    Passage createPassage(int matchStart) {
         if (matchStart >= valueEnd) {
             selectValue(matchStart);
         }
@@ -51,8 +51,7 @@ final class PassageBoundaries {
             int limit = Math.max(anchor, start + fragmentSize);
             end = limit < end ? Math.min(end, words.following(limit)) : end;
         }
-        return finishPassage(
-                Math.min(matchStart, Math.max(start, passageEnd)), Math.max(end, Math.min(matchEnd, valueEnd)));
+        return finishPassage(Math.min(matchStart, Math.max(start, passageEnd)), end);
     }
 
     /** Returns the start of the first value that is not empty, up to the end of the word at {@code length}. */
