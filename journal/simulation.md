@@ -159,3 +159,5 @@ It also found three new defects:
 | A dead node was never drained after a re-seed (2 of 1,000 seeds). | The leader ignored every report of a region until its point had passed the re-seed, which needed the dead node's shard. | Such reports drive placement, but neither flow control nor cutovers. |
 | After a one-way cut from home, two relays fed each other for seconds. | The log node missed the end of the subscription and kept sending, and those frames kept it live as a source. | Only the frames of an open subscription count. |
 | A new region's first point lacked a shard of a rolled-back generation (seed 1,481). | The point took generation 1 for a new index, whatever its public number. | It compares the public number. |
+
+Seeds 500,001 to 520,000 of the extended simulation on commit `381291d6`: none failed.
