@@ -53,6 +53,16 @@ class QueryResultsTest {
         }
     }
 
+    /** OpenSearch merges some such clauses into one with a boost, which {@code replace} then discards. */
+    @Test
+    void addsTheScoresOfEqualFunctionScoreClauses() throws IOException {
+        String clause = "{'function_score': {'weight': 3, 'boost_mode': 'replace'}}";
+        try (SmallIndex index = createIndex("{'title': 'wool'}")) {
+            assertThat(index.searchScores("{'bool': {'should': [" + clause + ", " + clause + "]}}"))
+                    .containsExactly(6);
+        }
+    }
+
     @Test
     void expandsMultiWordSynonymsAcrossFields() throws IOException {
         try (SmallIndex index = createIndex(

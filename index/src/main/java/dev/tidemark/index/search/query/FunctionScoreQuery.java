@@ -3,7 +3,6 @@ package dev.tidemark.index.search.query;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -84,16 +83,14 @@ public final class FunctionScoreQuery extends Query {
         return "function_score(" + query.toString(defaultField) + ", " + functions + ", " + formula + ")";
     }
 
+    /** Lucene merges equal clauses into one with a boost, which only {@code boost_mode: multiply} passes on. */
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof FunctionScoreQuery scored
-                && query.equals(scored.query)
-                && functions.equals(scored.functions)
-                && formula.equals(scored.formula);
+        return this == other;
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(query, functions, formula);
+        return System.identityHashCode(this);
     }
 }
