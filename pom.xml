@@ -165,6 +165,8 @@
     <profile>
       <id>lint</id>
       <build>
+        <!-- Separate output lets bin/test lint and test concurrently. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>

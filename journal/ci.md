@@ -61,3 +61,8 @@ It took 16 minutes on 32 cores, and two classes failed. Neither test was changed
   through another region, and home's own region could not show the new index. An empty relay at home now takes no such
   detour. `RelayTreeTest` now forces the race. The rule cannot be part of the history check: empty peers and log nodes
   that have not started have no history to object with.
+
+## After the simulation grew
+The run took about 27 minutes, partly beside other load. `PlantedDefectTest` searched its seeds on one thread for 200 s, and now searches the same seeds
+in parallel. The linters and the model checks took about three minutes of the critical path, and now run beside the unit tests. We did not overlap anything
+with the tests on real processes, which limit latency.

@@ -51,6 +51,7 @@ class PlantedDefectTest {
     @MethodSource("listDefects")
     void reportsDefect(String invariant, Supplier<Defect> defectFactory) {
         Stream<Throwable> failures = LongStream.rangeClosed(1, MAX_SEED)
+                .parallel()
                 .mapToObj(seed -> SeedRun.runSeed(seed, false, defectFactory.get()))
                 .flatMap(run -> Stream.ofNullable(run.failure()));
 
