@@ -30,6 +30,7 @@ public final class GeneratedComparison {
     private final String indexName;
     private final RandomJson random;
     private final GeneratedIndex index;
+    private final KnownDifferences known;
     private final StringBuilder bulkLines = new StringBuilder();
     private int documentCount;
     private int differenceCount;
@@ -42,6 +43,7 @@ public final class GeneratedComparison {
         // The first numbers of java.util.Random are similar for consecutive seeds.
         random = new RandomJson(new SplittableRandom(seed).nextLong());
         index = new GeneratedIndex(random);
+        known = new KnownDifferences(index, this::sendSearch);
     }
 
     /** Creates the index with its first documents, which Tidemark flushes if the searches start late enough. */
@@ -116,10 +118,18 @@ public final class GeneratedComparison {
     }
 
     private void compareBulk(String lines, List<ObjectNode> sources) throws IOException {
-        RestRequest request = RestRequest.create("POST", "/" + indexName + "/_bulk", lines);
-        var pending = oracle.send(request);
-        JsonNode actualItems = tidemark.execute(request).requireJson().required("items");
-        JsonNode expectedItems = pending.join().requireJson().required("items");
+        JsonNode actualItems = sendBulk(tidemark, lines);
+        String oracleLines = lines;
+        for (int i = 0; i < sources.size(); i++) {
+            if (known.rejectsUnindexedBoolean(actualItems.get(i).iterator().next())) {
+                // OpenSearch gets a source that it rejects too, so that both indexes keep the same documents.
+                report.countRequest("generated bulk item: differs: malformed boolean that is not indexed");
+                oracleLines = oracleLines.replace(
+                        sources.get(i).toString(),
+                        createObject(MappingGenerator.UNIQUE_FIELD, "malformed").toString());
+            }
+        }
+        JsonNode expectedItems = sendBulk(oracle, oracleLines);
         for (int i = 0; i < sources.size(); i++) {
             JsonNode expected = expectedItems.get(i).iterator().next();
             JsonNode actual = actualItems.get(i).iterator().next();
@@ -134,6 +144,12 @@ public final class GeneratedComparison {
                     .findDifference()
                     .ifPresent(difference -> addDifference(difference, "_bulk " + responses.request()));
         }
+    }
+
+    private JsonNode sendBulk(RestTarget target, String lines) throws IOException {
+        return target.execute(RestRequest.create("POST", "/" + indexName + "/_bulk", lines))
+                .requireJson()
+                .required("items");
     }
 
     /** Compares the lowest and highest value of {@code field} in every document. */
@@ -179,7 +195,6 @@ public final class GeneratedComparison {
         String outcome = responses.describeOutcome();
         Optional<String> difference = responses.findDifference();
         if (difference.isPresent()) {
-            KnownDifferences known = new KnownDifferences(index, this::sendSearch);
             outcome = "differs: "
                     + known.explainError(responses).orElseGet(() -> {
                         ComparedResponses minimal = minimizeSearch(responses);
@@ -200,6 +215,8 @@ public final class GeneratedComparison {
     private ComparedResponses minimizeSearch(ComparedResponses responses) {
         return sendSearch(RequestMinimizer.minimizeBody(responses.request(), candidate -> {
             if (!hasTotalOrder(candidate)
+                    || !candidate.findValues("inner_hits").stream().allMatch(this::hasTotalOrder)
+                    || !candidate.findValues("top_hits").stream().allMatch(this::hasTotalOrder)
                     || (candidate.has("suggest") && (candidate.get("suggest").isEmpty() || !candidate.has("query")))) {
                 return false;
             }
@@ -209,7 +226,7 @@ public final class GeneratedComparison {
         }));
     }
 
-    private boolean hasTotalOrder(ObjectNode search) {
+    private boolean hasTotalOrder(JsonNode search) {
         if (search.path("sort").valueStream().anyMatch(JsonNode::isEmpty)) {
             return false;
         }

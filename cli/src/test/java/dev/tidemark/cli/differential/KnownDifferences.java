@@ -4,6 +4,8 @@ import static dev.tidemark.cli.differential.RandomJson.createObject;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.rig.client.RestResponse;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -13,12 +15,16 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Recognizes the differences of generated searches that docs/compatibility.md explains. */
 record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedResponses> searcher) {
     private static final Pattern ROUNDED_DATE_ERROR =
             Pattern.compile("failed to parse date field \\[([^]]* [AP]M|\\d+-W\\d+-\\d)]");
+
+    /** Matches at the end of a JSON string, or before the separator in the key of a range. */
+    private static final Pattern NEGATIVE_FRACTION = Pattern.compile("(?<=[\"-])-\\d+\\.\\d{1,3}(?=[\"-])");
 
     private static final Pattern BUCKET_KEY_DIFFERENCE = Pattern.compile(".*\\.key: expected (\\d+), got (\\d+)");
 
@@ -27,6 +33,14 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         return request.findValue("histogram") != null
                 && actual.status() == 400
                 && actual.describe().matches("(?s).*(is too small for the value|too_many_buckets).*");
+    }
+
+    /** Returns whether Tidemark's bulk {@code item} rejects a boolean that OpenSearch does not parse, since it stores none. */
+    boolean rejectsUnindexedBoolean(JsonNode item) {
+        String reason = item.at("/error/reason").asString("");
+        return reason.endsWith("is not true or false")
+                && index.listFields(field -> field.hasType("boolean") && !field.isSearchable()).stream()
+                        .anyMatch(field -> reason.startsWith("failed to parse field [" + field.name() + "]"));
     }
 
     /** Returns the name of the documented reason why only one system rejects a search. */
@@ -50,6 +64,9 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                     && index.getDefinition().toString().contains("synonym")) {
                 return Optional.of("phrase with synonyms on a field without positions");
             }
+            if (exceedsTermLimitByExpansions(responses)) {
+                return Optional.of("term limit of a phrase prefix with many synonym paths");
+            }
             if (responses.expected().at("/hits/hits").isEmpty()
                     && responses
                             .actual()
@@ -66,6 +83,22 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                     .filter(_ -> hasRejectedClause(responses));
         }
         return Optional.empty();
+    }
+
+    /** Returns whether Tidemark has refused the number of terms, and agrees with one expansion of each prefix. */
+    private boolean exceedsTermLimitByExpansions(ComparedResponses responses) {
+        if (!responses.actual().at("/error/reason").asString("").startsWith("the search has more terms than")
+                || !index.getDefinition().toString().contains("synonym_graph")) {
+            return false;
+        }
+        ObjectNode search = responses.request().deepCopy();
+        Stream.concat(
+                        search.findValues("match_phrase_prefix").stream().flatMap(JsonNode::valueStream),
+                        search.findValues("multi_match").stream()
+                                .filter(query -> query.path("type").asString("").equals("phrase_prefix")))
+                .filter(JsonNode::isObject)
+                .forEach(parameters -> ((ObjectNode) parameters).put("max_expansions", 1));
+        return searcher.apply(search).findDifference().isEmpty();
     }
 
     private Optional<String> explainRejection(ComparedResponses responses) {
@@ -115,21 +148,24 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         if (responses.expectedStatus() != 200 || responses.actualStatus() != 200) {
             return Optional.empty();
         }
-        for (JsonNode range : responses.request().findParents("time_zone")) {
-            if (agreesWithoutKey(responses.request(), "time_zone")
-                    && range.valueStream()
-                            .anyMatch(bound -> bound.asString().matches("-?\\d{7,}(\\|\\|.*)?|0(\\|\\|.*)?"))) {
-                return Optional.of("time_zone with an epoch bound");
-            }
+        if (agreesWithEquivalent(responses, EquivalentSearches.replaceEpochBounds(responses.request(), index))
+                && agreesWithoutKey(responses.request(), "time_zone")) {
+            return Optional.of("time_zone with an epoch bound");
         }
-        String difference = responses.findDifference().orElseThrow();
-        if (difference.matches(".*: expected \".*-\\d+\\.\\d{1,3}(-.*)?\", got \".*-\\d+\\.\\d{1,3}(-.*)?\"")) {
+        if (agreesWithEquivalent(responses, EquivalentSearches.replaceBasicDateFormats(responses.request(), index))
+                && agreesWithoutKey(responses.request(), "time_zone")) {
+            return Optional.of("time_zone with a basic_date bound");
+        }
+        if (differsOnlyInNegativeFractions(responses)) {
             return Optional.of("negative, fractional epoch_second");
         }
-        if (difference.matches("(?s)[^:]*\\.highlight\\..*")
-                && responses.expected().findValues("highlight").toString().matches("(?s).*<em>.</em>\".*")) {
+        if (differsOnlyInFragmentOverlaps(responses)) {
             return Optional.of("overlapping fragment for a one-character match at the end");
         }
+        if (agreesWithIsolatedFuzzyWords(responses)) {
+            return Optional.of("score of a term to which two fuzzy words expand");
+        }
+        String difference = responses.findDifference().orElseThrow();
         Matcher keys = BUCKET_KEY_DIFFERENCE.matcher(difference);
         if (keys.matches()
                 && responses.request().toString().matches("(?s)(?=.*Havana).*fixed_interval.*")
@@ -159,12 +195,90 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         if (differsOnlyInRoundedTies(responses)) {
             return Optional.of("order of blended scores that differ by rounding");
         }
+        if (hasBlendedScores(responses.request())
+                && EquivalentSearches.listAdjacentScoreCursors(responses.request()).stream()
+                        .anyMatch(search -> areEqual(
+                                responses.expected(), searcher.apply(search).actual()))) {
+            return Optional.of("search_after with a blended score that differs by rounding");
+        }
         for (GeneratedField field : index.listFields(field -> field.hasType("boolean") && !field.hasDocValues())) {
             if (responses.request().findValue(field.name()) != null && hasEqualMatches(responses.request())) {
                 return Optional.of("score of both values of a boolean without doc values");
             }
         }
         return Optional.empty();
+    }
+
+    private static boolean areEqual(JsonNode expected, JsonNode actual) {
+        return ResponseComparison.findDifference("", expected, actual).isEmpty();
+    }
+
+    /** Returns whether OpenSearch answers {@code equivalent} as Tidemark has answered the original search. */
+    private boolean agreesWithEquivalent(ComparedResponses responses, ObjectNode equivalent) {
+        return !equivalent.equals(responses.request())
+                && areEqual(searcher.apply(equivalent).expected(), responses.actual());
+    }
+
+    /** Returns whether OpenSearch agrees, apart from rounded ties, if only its search has the fuzzy words isolated. */
+    private boolean agreesWithIsolatedFuzzyWords(ComparedResponses responses) {
+        if (EquivalentSearches.isolateFuzzyWords(responses.request()).equals(responses.request())) {
+            return false;
+        }
+        Function<ObjectNode, ComparedResponses> isolatingSearcher = search -> new ComparedResponses(
+                search,
+                200,
+                searcher.apply(EquivalentSearches.isolateFuzzyWords(search)).expected(),
+                200,
+                searcher.apply(search).actual());
+        ComparedResponses isolated = isolatingSearcher.apply(responses.request());
+        return isolated.findDifference().isEmpty()
+                || new KnownDifferences(index, isolatingSearcher).differsOnlyInRoundedTies(isolated);
+    }
+
+    /** OpenSearch prints -9.75 seconds as -10.25: the floor, and the fraction above it. */
+    private boolean differsOnlyInNegativeFractions(ComparedResponses responses) {
+        String request = responses.request().toString();
+        boolean printsSeconds = request.contains("epoch_second")
+                || index.listFields(field -> field.getDateFormat().startsWith("epoch_second")).stream()
+                        .anyMatch(field -> request.contains('"' + field.name() + '"'));
+        String expected = responses.expected().toString();
+        String converted = NEGATIVE_FRACTION
+                .matcher(responses.actual().toString())
+                .replaceAll(match -> {
+                    BigDecimal seconds = new BigDecimal(match.group());
+                    BigDecimal floor = seconds.setScale(0, RoundingMode.FLOOR);
+                    String printed = floor.subtract(seconds.subtract(floor)).toPlainString();
+                    return expected.contains(printed) ? printed : match.group();
+                });
+        return printsSeconds && areEqual(responses.expected(), Json.MAPPER.readTree(converted));
+    }
+
+    /** Returns whether the only differences are earlier starts of fragments that end in a one-character match. */
+    private static boolean differsOnlyInFragmentOverlaps(ComparedResponses responses) {
+        JsonNode expected = responses.expected().deepCopy();
+        List<JsonNode> expectedHighlights = expected.findValues("highlight");
+        List<JsonNode> actualHighlights = responses.actual().findValues("highlight");
+        for (int hit = 0; hit < Math.min(expectedHighlights.size(), actualHighlights.size()); hit++) {
+            JsonNode actualHighlight = actualHighlights.get(hit);
+            expectedHighlights
+                    .get(hit)
+                    .forEachEntry((fieldName, fragments) ->
+                            replaceOverlappingFragments((ArrayNode) fragments, actualHighlight.path(fieldName)));
+        }
+        return areEqual(expected, responses.actual());
+    }
+
+    /** A fragment that starts where the one before it does can also precede that one in {@code expected}. */
+    private static void replaceOverlappingFragments(ArrayNode expected, JsonNode actual) {
+        for (int i = 0; i < Math.min(expected.size(), actual.size()); i++) {
+            String fragment = actual.get(i).asString();
+            int expectedIndex = expected.get(i).asString().endsWith(fragment) ? i : i - 1;
+            if (fragment.matches("(?s).*<em>.</em>")
+                    && expected.path(expectedIndex).asString("").endsWith(fragment)) {
+                expected.remove(expectedIndex);
+                expected.insert(i, fragment);
+            }
+        }
     }
 
     private boolean agreesWithoutKey(ObjectNode search, String key) {
@@ -195,12 +309,16 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 .anyMatch(component -> component.path("type").asString("").endsWith("ngram"));
     }
 
+    private static boolean hasBlendedScores(ObjectNode search) {
+        return search.path("query").toString().matches("(?s).*(fuzz|~1|cross_fields).*");
+    }
+
     /** Returns whether each rank has the same score in both systems, and so has each document. */
     private boolean differsOnlyInRoundedTies(ComparedResponses responses) {
         ObjectNode search = responses.request();
         Function<JsonNode, JsonNode> scores =
                 response -> createObject("scores", response.at("/hits/hits").findValues("_score"));
-        return search.path("query").toString().matches("(?s).*(fuzz|~1|cross_fields).*")
+        return hasBlendedScores(search)
                 && responses.findDifference().orElseThrow().matches("(?s)\\.hits\\.hits\\[\\d+]\\._id:.*")
                 && (!search.has("sort") || search.at("/sort/0").has("_score"))
                 && ResponseComparison.findDifference(

@@ -1,0 +1,122 @@
+package dev.tidemark.cli.differential;
+
+import static dev.tidemark.cli.differential.RandomJson.createObject;
+
+import dev.tidemark.core.mapping.DateFormat;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Rewrites a search into one that has the same meaning, but avoids the cause of one known difference. */
+final class EquivalentSearches {
+    private static final String ISO_FORMAT = "strict_date_time";
+    private static final int MAX_SCORE_ULPS = 4;
+
+    private EquivalentSearches() {}
+
+    /** Returns a copy of {@code search} whose epoch bounds beside a {@code time_zone} are ISO timestamps in UTC. */
+    static ObjectNode replaceEpochBounds(ObjectNode search, GeneratedIndex index) {
+        return rewriteZonedRanges(search, index, (bounds, format) -> {
+            Stream.of("gt", "gte", "lt", "lte", "from", "to")
+                    .filter(bounds::hasNonNull)
+                    .forEach(key -> bounds.put(
+                            key, replaceEpochTime(bounds.get(key).asString(), format, roundsUp(bounds, key))));
+            bounds.put("format", format.contains("epoch_") ? ISO_FORMAT + "||" + format : format);
+        });
+    }
+
+    /** Returns a copy of {@code search} in which a pattern replaces {@code basic_date} beside a {@code time_zone}. */
+    static ObjectNode replaceBasicDateFormats(ObjectNode search, GeneratedIndex index) {
+        return rewriteZonedRanges(
+                search,
+                index,
+                (bounds, format) -> bounds.put("format", format.replaceAll("\\bbasic_date\\b", "uuuuMMdd")));
+    }
+
+    /** Copies {@code search}, and gives {@code rewriter} the parameters and the format of each range with a {@code time_zone}. */
+    private static ObjectNode rewriteZonedRanges(
+            ObjectNode search, GeneratedIndex index, BiConsumer<ObjectNode, String> rewriter) {
+        ObjectNode copy = search.deepCopy();
+        for (GeneratedField field : index.listFields(candidate -> candidate.hasType("date"))) {
+            for (JsonNode range : copy.findValues("range")) {
+                if (range.path(field.name()) instanceof ObjectNode bounds && bounds.has("time_zone")) {
+                    rewriter.accept(bounds, bounds.path("format").asString(field.getDateFormat()));
+                }
+            }
+        }
+        return copy;
+    }
+
+    private static boolean roundsUp(ObjectNode bounds, String key) {
+        return switch (key) {
+            case "from" -> !bounds.path("include_lower").asBoolean(true);
+            case "to" -> bounds.path("include_upper").asBoolean(true);
+            default -> key.equals("gt") || key.equals("lte");
+        };
+    }
+
+    /** A number is an epoch time if its value does not depend on the zone. Any date math after it is kept. */
+    private static String replaceEpochTime(String bound, String format, boolean roundUp) {
+        String date = bound.split("\\|\\|", 2)[0];
+        if (!date.matches("-?[\\d.]+") || !format.contains("epoch_")) {
+            return bound;
+        }
+        DateFormat parser = DateFormat.parseFormat(format);
+        boolean roundsDateUp = roundUp && date.equals(bound);
+        long millis = parser.parseMillis(date, roundsDateUp, ZoneOffset.UTC);
+        return millis == parser.parseMillis(date, roundsDateUp, ZoneOffset.MAX)
+                ? DateFormat.parseFormat(ISO_FORMAT).formatMillis(millis) + bound.substring(date.length())
+                : bound;
+    }
+
+    /** Returns a copy of {@code search} in which Lucene cannot merge the expansions of different fuzzy words. */
+    static ObjectNode isolateFuzzyWords(ObjectNode search) {
+        ObjectNode copy = search.deepCopy();
+        for (JsonNode node : RequestMinimizer.listQueries(copy)) {
+            ObjectNode query = (ObjectNode) node;
+            List<ObjectNode> clauses = listFuzzyWordQueries(query).stream()
+                    .map(word -> createObject("function_score", createObject("query", word, "weight", 1)))
+                    .toList();
+            if (!clauses.isEmpty()) {
+                query.removeAll().set("bool", createObject("should", clauses));
+            }
+        }
+        return copy;
+    }
+
+    private static List<ObjectNode> listFuzzyWordQueries(ObjectNode query) {
+        if (query.has("fuzzy")) {
+            return List.of(query.deepCopy());
+        }
+        List<ObjectNode> wordQueries = new ArrayList<>();
+        if ((query.has("match") || query.has("multi_match")) && query.findParent("fuzziness") != null) {
+            for (String word : query.findPath("query").asString().split("[\\s-]+", -1)) {
+                wordQueries.add(query.deepCopy());
+                wordQueries.getLast().findParent("fuzziness").put("query", word);
+            }
+        }
+        return wordQueries;
+    }
+
+    /** Returns copies of {@code search} whose score in {@code search_after} differs by up to {@link #MAX_SCORE_ULPS}. */
+    static List<ObjectNode> listAdjacentScoreCursors(ObjectNode search) {
+        List<ObjectNode> copies = new ArrayList<>();
+        for (int column = 0; column < search.path("search_after").size(); column++) {
+            if (search.path("sort").path(column).has("_score")) {
+                int bits = Float.floatToIntBits(
+                        (float) search.get("search_after").get(column).asDouble());
+                for (int offset = -MAX_SCORE_ULPS; offset <= MAX_SCORE_ULPS; offset++) {
+                    copies.add(search.deepCopy());
+                    copies.getLast()
+                            .withArrayProperty("search_after")
+                            .set(column, Float.intBitsToFloat(Math.max(0, bits + offset)));
+                }
+            }
+        }
+        return copies;
+    }
+}
