@@ -32,6 +32,39 @@ objects under `ignore_malformed` and date math in aggregations. After the known 
 The first long run had 101,986 searches on 220 indexes. Its 52 differences were faults of OpenSearch or of the test, or concerned only
 whether an unanswerable query gets 400.
 
+## The second long run
+On `6f820f97`, 105,301 searches gave 75 differences on 60 seeds. After the first fixes and rules, a replay of those seeds on `c7907476`
+still had ten:
+
+| seed | cause | treatment |
+| --- | --- | --- |
+| 2106 | `date_time_no_millis` demanded seconds and a zone, so a lenient `multi_match` skipped the field | Fixed |
+| 2113 | A fragment grew to the end of a match that is longer than `fragment_size` | Fixed |
+| 2114 | `no_match_size` returned an empty fragment for a blank value | Fixed |
+| 3067 | Inner hits of a search without a query scored 1, not 0 | Fixed |
+| 2023, 2078 | Lucene merges equal expansions of two fuzzy words, and keeps one word's frequency. With each word in its own `function_score`, OpenSearch gives Tidemark's scores. | Rule |
+| 3074 (two) | The test gave Tidemark a `search_after` with OpenSearch's score, which differs in the last bit | Rule |
+| 3069 | OpenSearch does not parse a boolean that has neither an index nor doc values | Rule |
+| 3063 | The synonym paths of a phrase prefix, times 50 expansions, times the fields, exceed the term limit | Rule |
+
+Seed 2053 no longer differed, but its reduced search did: an empty `aggs` added hits to a request for suggestions. That is fixed too.
+The generator makes neither that search nor the one of 3067. The minimizer had drifted from one difference to another, so it now keeps
+the sort of inner hits.
+
+Three rules excused a whole response, and now confirm their cause and compare the rest. That uncovered another fault of OpenSearch:
+a `basic_date` bound ignores `time_zone` (seed 3049).
+
+| replay | product commit | searches | unexplained |
+| --- | --- | --- | --- |
+| Seeds 2000 to 2143 and 3000 to 3092. Seed 3045 was stopped early, while it waited for OpenSearch. | `30a89048` | 111,696 | 4. The rules of 2078 and 3049 and the minimizer for 3067 were corrected afterwards; 2143 remains. |
+
+**Still open:**
+- Seed 2143 fails, and no rule excuses it. Tidemark enumerates every path through a phrase's token graph, so a multi-word synonym
+  followed by an n-gram filter exceeds `limits.max_clause_count` with four words. OpenSearch splits the graph where its paths meet, and answers.
+  That method would also answer the search of 3063.
+- Of 49 date spellings in each of 25 named formats, 28 differed, and the fix for 2106 covers 6. OpenSearch alone accepts, for example, `2020-12` as
+  `strict_year_month_day`; Tidemark alone accepts `2020-12-31T16Z` as `date_optional_time`.
+
 ## Wrong guesses
 - The first runs filled OpenSearch's heap. The cause was the minimizer: it removed `min_doc_count` from a histogram of 1e60.
 - Without a comparison of every document's doc values before the searches, one wrongly indexed value gave hundreds of differences.

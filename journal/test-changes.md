@@ -357,4 +357,4 @@ checkers and the lists of expected differences. It planted no defects in the pro
 | Its list of expected failures | Stricter. The new entries narrow a whole file to some cases, or move them to another reason. |
 | `ResponseComparison` | Slightly wider, with no effect on hits or counts: `_ignored`, an empty `meta`, a boolean `_as_string`, and an absolute tolerance of 1e-12. |
 | `ReferenceSearch` | Justified. A difference is excused only if OpenSearch, without its shortcuts, gives exactly Tidemark's response. |
-| `KnownDifferences` | Applies only to the new generated searches, so nothing is lost. **Three rules are wider than their causes:** any difference in a search with `time_zone` and an epoch bound, in a string with a negative fraction, or in the highlights of a response with a one-character match at the end. Most others confirm the cause with a second search or by the error's text. |
+| `KnownDifferences` | Applies only to the new generated searches, so nothing is lost. **Three rules were wider than their causes,** and have since been [narrowed](generated-differential.md#the-second-long-run). They excused any difference in a search with `time_zone` and an epoch bound, in a string with a negative fraction, or in the highlights of a response with a one-character match at the end. Most others confirm the cause with a second search or by the error's text. |
