@@ -10,6 +10,28 @@ for queries that never repeat, 5x for the mix). Nothing measured them. `tidemark
 `docs/comparison.md`. All figures are CPU microseconds on a 32-core virtual machine that ran nothing else, though its host
 had other tenants. Tidemark had TLS and one copy; OpenSearch had no TLS. Search costs leave out the log nodes.
 
+## The marketplace mix on `85685619`
+
+2027-01-08. Seeds 901, 902 and 903; the command is in `docs/performance.md`. The host withheld 38, 12 and 95 s of CPU time,
+of about 4,400 s used in each run. The standard mix was not measured again.
+
+| class | Tidemark | OpenSearch | Tidemark, never repeated | OpenSearch, never repeated |
+| --- | --- | --- | --- | --- |
+| **The whole mix** | 1,254; 1,450; 1,266 | 5,230; 4,970; 5,416 | 1,053; 1,010; 1,306 | 5,262; 5,638; 5,644 |
+| `text_and` | 575; 794; 835 | 3,410; 4,293; 3,363 | 415; 919; 1,198 | 3,812; 4,942; 3,593 |
+| `text_or` | 667; 1,555; 1,099 | 5,783; 5,055; 6,911 | 904; 1,105; 1,029 | 6,858; 6,205; 7,381 |
+| `function_score` | 1,033; 1,171; 701 | 7,152; 7,328; 6,741 | 959; 1,765; 1,239 | 8,319; 7,231; 5,678 |
+| `text_sorted` | 1,118; 1,170; 1,011 | 5,171; 5,431; 5,673 | 1,478; 917; 1,056 | 4,385; 4,229; 5,904 |
+| `geo` | 1,161; 846; 933 | 4,572; 3,894; 4,031 | 1,055; 1,256; 1,367 | 3,996; 4,000; 4,662 |
+| `browse` | 1,177; 1,097; 1,503 | 4,596; 4,825; 5,272 | 1,787; 1,078; 1,778 | 6,118; 5,845; 6,624 |
+| `facets` | 1,681; 2,851; 2,156 | 8,032; 11,521; 10,295 | 1,578; 1,025; 1,665 | 12,660; 9,062; 10,875 |
+
+The whole mix's index node took 713, 947 and 715. The goal of 4x was missed in the second run, with 3.4x. Of the 20 other
+requests, `prefix_categories` and `highlight` miss the goal of 1.5x. The third run's write cost of 833 was not diagnosed.
+
+591 of 1,467 `phrase_prefix` totals differed. The explanation comes from reading the source of `MultiPhrasePrefixQuery`, which
+fills its expansions one segment after the other; the searches were not repeated with a higher `max_expansions`.
+
 ## `baseline` and `3a7f7e8`, alternately
 
 The plan was three runs of each at 4M listings and 20,000 writes/s. Run 4 exceeded its timeout of 620 s, and the script then
