@@ -57,6 +57,11 @@ a `basic_date` bound ignores `time_zone` (seed 3049).
 | replay | product commit | searches | unexplained |
 | --- | --- | --- | --- |
 | Seeds 2000 to 2143 and 3000 to 3092. Seed 3045 was stopped early, while it waited for OpenSearch. | `30a89048` | 111,696 | 4. The rules of 2078 and 3049 and the minimizer for 3067 were corrected afterwards; 2143 remains. |
+| The 60 seeds, 2143 and 3049 | `ec1a55f6` | 29,026 | 1, in seed 2143 |
+
+The 60 seeds are 2001, 2010, 2012, 2022, 2023, 2042, 2048, 2053, 2060, 2062, 2065, 2069, 2071, 2072, 2073, 2074, 2076, 2078, 2080,
+2082, 2086, 2106, 2113, 2114, 2115, 2116, 2126, 2127, 2128, 3000, 3001, 3010, 3013, 3014, 3024, 3030, 3033, 3034, 3035, 3037,
+3040, 3041, 3043, 3048, 3051, 3052, 3058, 3063, 3064, 3065, 3067, 3068, 3069, 3070, 3071, 3074, 3075, 3077, 3079, 3090.
 
 **Still open:**
 - Seed 2143 fails, and no rule excuses it. Tidemark enumerates every path through a phrase's token graph, so a multi-word synonym
