@@ -1,0 +1,52 @@
+# Runs at the regional peak
+
+2027-01-08. **Decision:** changes to the scheduler, the executor and the merges are judged on separate machines at 20 million listings. One machine
+showed none of the failures below. [Performance](../docs/performance.md) has the layout and the last run.
+
+Every row is one run with 30,000 writes/s and, unless it says otherwise, 45,000 standard searches/s. Index cores are the busy ones of 96, tunnels
+included. The data was loaded anew before `15c5d72e` and `c7907476`, and one index machine was replaced, so rows differ by more than their commits.
+
+## The standard mix and the rebuild
+
+| commit | change | steady index cores | in a rebuild to 12 shards from local data |
+| --- | --- | --- | --- |
+| `d27396d` | | 59, just after the load, with no merge running | In 100 s, 162,089 searches refused; the median rose from 27 to 346 ms. |
+| `7a6343c` | The scheduler; live statistics | 66 | In 100 s, none refused; p99 118 ms over the run. |
+| `86e4390` | The batch executor; merges yield | 73, and 11% refused | Not started |
+| `3b948bb` | Stored field lengths | 75, and 3 to 5% refused | We lowered the load to 20,000/s. The disks filled, and it never cut over. |
+| `15c5d72e` | Small merges do not yield; 4 segments per tier | 67 | Not started |
+| `e680de16` | Builders merge; copies only mirror | 70 | 0.09% refused. 777 s, of which the last 217 had no load. |
+
+From home, `ca372c48` rebuilt those 12 shards to 6. A region with 12 shards was already at its limit: it refused 4% of the searches, the rebuild
+was suspended most of the time, and we stopped it at 42% after 600 s.
+
+What each failure taught:
+
+- **The first result misled us.** A hundred seconds without a refusal said nothing about the copies, the disk or the cutover, which all come at the end.
+- **Merges are search work.** When they yielded to searches, busy nodes reached 35 to 44 segments per shard, against 14 to 19 on an idle one. Searches became dearer,
+  and merges got still less. We first blamed the new executor.
+- **We then overcorrected.** Four segments per tier, with builders that merged as they went, took a rebuild at home from an estimated 200 s to 640. A simulation of
+  Lucene's policy showed that only the yielding had mattered.
+- **Two generations need 19.5 of 24 GB.** Superseded files stayed pinned while no write came, and all four copies merged the same segments.
+- **These machines have almost no cache.** A dependent load in a 4 MB array took 150 to 200 ns on eleven index machines under load, and 16 ns on the twelfth. A call took about 400 µs
+  on the former and 83 on the latter. A harness on a quiet machine understates every cache miss.
+
+## The marketplace mix
+
+| commit | offered | result |
+| --- | --- | --- |
+| `86e4390` | 20,000/s | No answer for 25 s with 62 cores idle: one thread counted field lengths while the others waited. Then about 9,000/s. |
+| `86e4390`, warm | 8,000/s | p99 71 ms, on 60 index cores |
+| `15c5d72e` | 15,000/s | 12,951/s answered, at p99 442 ms, on 82 cores |
+
+The mix leaves some choices open. We took the dearer reading where we could: half of the texts outside the first two classes are disjunctions, and filters are drawn
+around a real listing, so that few searches are empty. The standard mix's requests are byte for byte as before, by a hash of 20,000.
+
+## Choosing gateways
+`bench` now sends each request to the gateway with the fewest outstanding ones. A gateway that refuses connections has none, so a failure counts for a second.
+The cost: a paused gateway holds few requests, so a pause no longer produces the burst that round robin did.
+
+## Mistakes of method
+- Profiles started on a timer, and one recorded an idle node, because `bench` took longer to start than we had assumed.
+- We compared steady CPU with a run taken just after a load, which has no deletions to merge.
+- No row has three alternating runs.
