@@ -24,8 +24,11 @@ import java.util.function.LongFunction;
  * it either. {@code models/placement.pml} checks this.
  */
 final class CandidateSelector {
-    /** The point waits for a shard that has fallen this far behind it, so that a slower shard can reach it again. */
-    private static final int MAX_AWAITED_TICK_COUNT = 10;
+    /**
+     * The point waits for a shard that is up to this far behind it, which is 2 s at the highest tick rate. A second copy
+     * that takes over is often that far behind, and its index answers nothing while it pursues a moving point.
+     */
+    private static final int MAX_AWAITED_TICK_COUNT = 40;
 
     /**
      * A longer step of the point may cross a gap in the log. A shard that is still opening its commit could then serve the

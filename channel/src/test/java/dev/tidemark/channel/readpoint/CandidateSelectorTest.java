@@ -123,15 +123,15 @@ class CandidateSelectorTest {
 
     @Test
     void waitsForAShardThatReplaysOnlyNearThePointOrIfNoOtherIndexCanAdvance() {
-        point = createTick(15);
-        report("index-1", createReplica(1, 0, FOLLOWING, 0, 15, 16), createReplica(1, 1, FOLLOWING, 0, 4));
-        assertThat(selectTickNumber(18)).isEmpty();
+        point = createTick(65);
+        report("index-1", createReplica(2, 0, FOLLOWING, 0, 65, 66), createReplica(2, 1, FOLLOWING, 0, 24));
+        assertThat(selectTickNumber(68)).isEmpty();
 
-        reportOtherIndex(15, 16);
-        assertThat(selectTickNumber(18)).contains(16L);
+        reportOtherIndex(65, 66);
+        assertThat(selectTickNumber(68)).contains(66L);
 
-        report("index-1", createReplica(1, 0, FOLLOWING, 0, 15, 16), createReplica(1, 1, FOLLOWING, 0, 5));
-        assertThat(selectTickNumber(18)).isEmpty();
+        report("index-1", createReplica(2, 0, FOLLOWING, 0, 65, 66), createReplica(2, 1, FOLLOWING, 0, 25));
+        assertThat(selectTickNumber(68)).isEmpty();
     }
 
     @Test
