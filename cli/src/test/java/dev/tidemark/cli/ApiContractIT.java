@@ -156,7 +156,7 @@ class ApiContractIT {
         assertError(400, "PUT /limits/_doc/" + "i".repeat(513), "{}", "limits.max_id_bytes");
         assertError(413, "POST /limits/_bulk", "\n".repeat((100 << 20) + 1), "limits.max_request_bytes");
         assertError(400, "GET /limits/_search?from=10000&size=1", "", "10000");
-        assertError(400, "GET /limits/_search?scroll=1m", "", "scroll");
+        assertError(400, "GET /limits/_search?terminate_after=1", "", "terminate_after");
         assertError(400, "PUT /limits/_doc/1?routing=r", "{}", "routing");
     }
 
