@@ -55,7 +55,11 @@ final class CsvRowReader implements RowReader {
     private static Shape measureShape(String prefix, String delimiter) {
         Map<Integer, Integer> recordCounts = new HashMap<>();
         try {
-            RecordReader sample = RecordReader.create(new BufferedReader(new StringReader(prefix)), delimiter);
+            // The reader of TSV tolerates stray quotes, so it would also split the quoted cells of another delimiter.
+            BufferedReader input = new BufferedReader(new StringReader(prefix));
+            RecordReader sample = prefix.lines().limit(1).anyMatch(line -> line.contains(delimiter))
+                    ? RecordReader.create(input, delimiter)
+                    : new RecordReader.Rfc4180(input, delimiter);
             for (int index = 0; index < SAMPLED_RECORD_COUNT; index++) {
                 List<String> cells = sample.readRecord();
                 if (cells != null && cells.stream().anyMatch(cell -> !cell.isBlank())) {

@@ -31,7 +31,7 @@ sealed interface RecordReader {
         private final CSVParser parser;
         private final Iterator<CSVRecord> records;
 
-        private Rfc4180(Reader input, String delimiter) throws IOException {
+        Rfc4180(Reader input, String delimiter) throws IOException {
             parser = CSVFormat.RFC4180
                     .builder()
                     .setDelimiter(delimiter)

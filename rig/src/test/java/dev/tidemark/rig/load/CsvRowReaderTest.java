@@ -9,6 +9,7 @@ import java.io.StringReader;
 import java.util.List;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
@@ -42,6 +43,11 @@ class CsvRowReaderTest {
                     .isEqualTo(Json.MAPPER.createObjectNode().put("title", cell).put("city", "Oslo"));
         }
         assertThat(reader.readRow()).isNull();
+    }
+
+    @Example
+    void ignoresTabsInTheQuotedCellsOfAnotherDelimiter() throws IOException {
+        detectsTheDelimiterAndReadsEveryCell(List.of("<\ta\n\t>"), 3);
     }
 
     @Provide
