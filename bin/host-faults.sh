@@ -40,6 +40,8 @@ inject_fault() {
       stop_node KILL
       rm -rf "${data_directory:?}/node"
       mv "$data_directory/old" "$data_directory/node"
+      # A later power loss must not truncate the copies of files that the node had synced.
+      sync --file-system "$data_directory"
       ;;
     *) exit_with_error "unknown fault [$kind]; expected kill, pause, empty_disk or old_disk" ;;
   esac

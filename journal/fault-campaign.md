@@ -1,5 +1,7 @@
 # Fault campaigns on separate machines
 
+2027-01-08. **Decision:** the 3 s limit is checked on five regions, with relays beside index replicas. No campaign passes it, and the last one is worse than run 6.
+
 ## Why
 
 One machine cannot drop unsynced data, slow a disk or partition a region internally. The audit had never met those faults,
@@ -135,12 +137,6 @@ One of home's two large index nodes was paused for 7 s during the rebuild. The o
 2.6 s. **Some searches waited for the whole pause, 7.2 s**, through a gateway that had no fault. So they were not rescued by the other copy. The guess, untested: that copy was behind and skipping ticks, so
 only the paused node held the point, and the retry at a newer point did not end the wait.
 
-### What to do next
-1. Done: the searches had waited in the busy copy's queue; see [read-path.md](read-path.md).
-2. Repeat run 6 at 200 Mbit/s throughout. It costs about 80 core-hours.
-3. A log node still needs 30 s or more to catch up after an old disk, and a leader's failure meanwhile stops writes.
-4. Diagnose the lag of the gateway run below.
-
 ### The gateway run, `c11883f`: the audit fails
 This is the short run that [test-changes.md](test-changes.md) asks for: run 6's cluster, with `bench` writing through the three home gateways, and two pauses, two kills and a
 power loss of those nodes in 130 s. It began 40 s after a restart of every node. `bench`, with `--max-lag 30s`, had no violation; 235,590 writes got 429.
@@ -149,3 +145,34 @@ The audit found no wrong answer and no lost write, but **901 lag violations**. T
 had resumed from a pause of 6 s. The guess, untested: the writes that it had held arrived as one burst, on cold nodes, and flow control admitted more than the link or `ap` could take.
 We gave the machines back without fetching their logs, so this needs a new run.
 A simulation later showed such lag, and its cause was the pacer of the live stream ([bulk-pacing.md](bulk-pacing.md#when-the-writes-exceed-the-link)).
+
+## After the new scheduler, flow control and read path
+These runs used `bin/host-driver` on run 1's layout in every region, with run 4's weights and 200 Mbit/s throughout. A fault now waits for green health within its round
+and starts at once, where it was skipped before. The schedule differs from run 6's, and `d27396d` was not run under it. No run gave a wrong answer or lost a write.
+
+| run | commit | faults | audit |
+| --- | --- | --- | --- |
+| 7 | `636bbfba`, nearly | 48; 24 skipped. The power losses killed half of the driver's processes. | 8,021 lag violations. Two disks filled, and stayed full. |
+| Leaders and gateways | `aa77683e` | A kill and a pause of the leader, three restarts of log nodes, two pauses of home gateways | None; at most 2.1 s |
+| 8 | `2b95040f` | Stopped after 140 s | |
+| 9 | That, and the 40 ticks below | 97, at least 8 on the leader; 21 skipped | **15,293 lag violations of 901,655, up to 10.9 s**; three periods without an answer |
+
+The gateway pauses do not repeat the failed gateway run: `bench` now avoids a paused gateway, so there was no burst.
+
+Found and changed:
+
+- **Second copies stayed behind for minutes.** A relay's three log reads were always taken; its disk threads ran 0.55 cores and waited 1.5 for a CPU. Shards of the rebuild yield, stay just behind
+  the head, and so always ranked first. Serving shards now rank first. That the ranking caused the starvation is inferred.
+- **An index answered nothing after the loss of one copy.** The point went on for another index once the remaining copy was ten ticks, half a second, behind, so that copy pursued it. The point
+  now waits for 40 ticks. In run 9's first 440 s, a region had at most 236 failed searches in 5 s, against 1,126 in run 8.
+- A new subscription's pacer ([bulk-pacing.md](bulk-pacing.md)) and a livelock of redundant backfills ([rebuild-takeover.md](rebuild-takeover.md)).
+- The driver's old disk was not synced, so a later power loss emptied `node.owner` and the node stayed down. That explains `eu`'s violations at the end of run 9, where a second node failed.
+
+### What to do next
+1. **`ap` was 4 to 10 s behind for over a minute in run 9.** Flow control alternated between `SATURATED` and `IMPAIRED` every few seconds, and the relay changed
+   parent five times in 10 s. It is not diagnosed. Run `d27396d` under the same driver first.
+2. **The rebuild from home did not end under faults.** Home had built every shard after 65 s. But a copy only mirrors files until every shard is built, so each emptied builder started
+   its shards from zero. After the load, a node's copies reached the read point one at a time, 7 s apart.
+3. **A disk that fills in a rebuild can stay full** (run 7; not seen in run 9). Serving shards had 700 MB against their peers' 270. Only unfinished backfills are discarded, and a merge that
+   would reclaim deletions waits for free space. Why those shards grew first is unknown; serving merges share their reservations with those of the rebuild.
+4. A follower was still 10 s behind 38 s after its restart, and the leader's partition then cost 3.3 s ([log-catch-up.md](log-catch-up.md)).

@@ -20,3 +20,7 @@ None of these was timed; they differ in what they get wrong.
 | Chinese | `cjk`: its bigrams do not match a query of one character. | `standard`, with one term for each character. |
 | A row of totals | Skipping it: a listing named "Total" would vanish with exit code 0. | Rejecting it. |
 | Versions | Only an option: the default stays wrong. `create`: it breaks retries, reloads and "the last row wins". | Version 1 with `external_gte`, which keeps all three and never raises a version. |
+
+## A regression of the tolerant TSV reader
+A property test failed in one of its runs: tabs inside the quoted cells of a file with another delimiter could win the detection, because the new reader never rejects a quote.
+Detection is strict again, unless the first line has a tab. 60,000 tries then passed.

@@ -25,8 +25,10 @@ What each failure taught:
 - **The first result misled us.** A hundred seconds without a refusal said nothing about the copies, the disk or the cutover, which all come at the end.
 - **Merges are search work.** When they yielded to searches, busy nodes reached 35 to 44 segments per shard, against 14 to 19 on an idle one. Searches became dearer,
   and merges got still less. We first blamed the new executor.
-- **We then overcorrected.** Four segments per tier, with builders that merged as they went, took a rebuild at home from an estimated 200 s to 640. A simulation of
-  Lucene's policy showed that only the yielding had mattered.
+- **We then overcorrected** with four segments per tier. A simulation of Lucene's policy showed that only the yielding had mattered.
+- **A rebuild without searches became three times slower, and we blamed the merges.** Home copied 9.8 million listings in 100 s on `7a6343c`. It needed about 530 s for all on `3b948bb`,
+  which still deferred merges, and over 600 s on both later commits, whose merge policies differ. Its nodes had two idle cores. The untested suspect is `86e4390`, since which
+  background tasks sleep whenever the kernel's run queue shows no spare CPU.
 - **Two generations need 19.5 of 24 GB.** Superseded files stayed pinned while no write came, and all four copies merged the same segments.
 - **These machines have almost no cache.** A dependent load in a 4 MB array took 150 to 200 ns on eleven index machines under load, and 16 ns on the twelfth. A call took about 400 µs
   on the former and 83 on the latter. A harness on a quiet machine understates every cache miss.
