@@ -71,3 +71,5 @@ Swaps would reach the minimum, but each costs two copies of a shard, and an upgr
 2027-01-08. A property test found weights, about once in a few hundred tries, at which no single move helps: the node below its quota already has
 every shard of the nodes with a surplus. Preferring that node as a target did not prevent it. The balancer now makes two moves, through a third node.
 One always exists, because every shard has the same number of copies. 10,000 tries then passed.
+
+The mirror case remained: a node above its quota, and none below. The same two moves now serve it, and 30,000 tries passed.

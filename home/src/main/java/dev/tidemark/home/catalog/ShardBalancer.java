@@ -256,9 +256,10 @@ final class ShardBalancer {
                             .anyMatch(source -> tryMove(placement, source, idleTargets, evensTotals, joinsGroup)));
         }
         if (remainingMoveCount >= 2 && incomingCounts.isEmpty()) {
+            boolean hasSurplus = targets.stream().anyMatch(node -> placement.getRemovalCost(node) < 0);
             targets.stream()
-                    .filter(node -> placement.getAdditionCost(node) < 0)
-                    .findFirst()
+                    .min(Comparator.comparingInt(placement::getAdditionCost))
+                    .filter(node -> placement.getAdditionCost(node) < (hasSurplus ? 1 : 0))
                     .ifPresent(target -> moveThroughThirdNode(placement, target));
         }
     }

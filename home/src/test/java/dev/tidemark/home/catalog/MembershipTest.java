@@ -108,6 +108,7 @@ class MembershipTest {
     void fillsANodeThatHasEveryShardOfTheNodesWithASurplus() {
         placesCopiesInProportionToTheWeights(8, 2, List.of(28, 84, 28, 1, 221));
         placesCopiesInProportionToTheWeights(7, 2, List.of(1, 1, 118));
+        placesCopiesInProportionToTheWeights(11, 2, List.of(67, 184, 274));
     }
 
     @Test
