@@ -16,6 +16,10 @@ included. The data was loaded anew before `15c5d72e` and `c7907476`, and one ind
 | `3b948bb` | Stored field lengths | 75, and 3 to 5% refused | We lowered the load to 20,000/s. The disks filled, and it never cut over. |
 | `15c5d72e` | Small merges do not yield; 4 segments per tier | 67 | Not started |
 | `e680de16` | Builders merge; copies only mirror | 70 | 0.09% refused. 777 s, of which the last 217 had no load. |
+| `c7907476` | 8 segments per tier, 16 in builders | About 60, over 5 minutes; 6 more were stolen | 0.7% refused until a machine was lost. Every shard was built, but after 900 s, the last 270 idle, there was no cutover. |
+
+The last run's steady p99 was 918 ms, with single searches of up to 29 s; `15c5d72e` had 218 ms. We have not diagnosed that tail or the missing cutover. We ended the run by deleting the
+index, so its final comparison did not run. Its other checks found no violation.
 
 From home, `ca372c48` rebuilt those 12 shards to 6. A region with 12 shards was already at its limit: it refused 4% of the searches, the rebuild
 was suspended most of the time, and we stopped it at 42% after 600 s.
@@ -40,6 +44,7 @@ What each failure taught:
 | `86e4390` | 20,000/s | No answer for 25 s with 62 cores idle: one thread counted field lengths while the others waited. Then about 9,000/s. |
 | `86e4390`, warm | 8,000/s | p99 71 ms, on 60 index cores |
 | `15c5d72e` | 15,000/s | 12,951/s answered, at p99 442 ms, on 82 cores |
+| `c7907476` | 12,000/s, just after the load | 1.4% refused, at p99 424 ms |
 
 The mix leaves some choices open. We took the dearer reading where we could: half of the texts outside the first two classes are disjunctions, and filters are drawn
 around a real listing, so that few searches are empty. The standard mix's requests are byte for byte as before, by a hash of 20,000.
