@@ -18,7 +18,8 @@ included. The data was loaded anew before `15c5d72e` and `c7907476`, and one ind
 | `e680de16` | Builders merge; copies only mirror | 70 | 0.09% refused. 777 s, of which the last 217 had no load. |
 | `c7907476` | 8 segments per tier, 16 in builders | About 60, over 5 minutes; 6 more were stolen | 0.7% refused until a machine was lost. Every shard was built, but after 900 s, the last 270 idle, there was no cutover. |
 
-The last run's steady p99 was 918 ms, with single searches of up to 29 s; `15c5d72e` had 218 ms. We have not diagnosed that tail or the missing cutover. We ended the run by deleting the
+The last run's steady p99 was 918 ms, with single searches of up to 29 s; `15c5d72e` had 218 ms. One generator retransmitted 61,133 TCP segments in five minutes, and the other seven at most 8,
+so packet loss at that machine is the likely cause. We have not diagnosed the missing cutover. We ended the run by deleting the
 index, so its final comparison did not run. Its other checks found no violation.
 
 From home, `ca372c48` rebuilt those 12 shards to 6. A region with 12 shards was already at its limit: it refused 4% of the searches, the rebuild
