@@ -123,8 +123,14 @@ final class RebuildCommand implements Callable<Integer> {
     @Option(names = "--abort", description = "Aborts the current rebuild.")
     boolean abort;
 
-    @Option(names = "--rollback", description = "Returns every region to the previous generation.")
-    boolean rollback;
+    @Option(
+            names = "--rollback",
+            arity = "0..1",
+            fallbackValue = "",
+            paramLabel = "REGION",
+            description = "Returns a region, or all, to the previous generation.")
+    @Nullable
+    String rollbackRegion;
 
     @Option(names = "--no-wait", description = "Returns without waiting for the rebuild.")
     boolean noWait;
@@ -132,7 +138,8 @@ final class RebuildCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ObjectNode body = createBody();
-        long actionCount = Stream.of(!body.isEmpty() || dryRun, watch, switchRegion != null, abort, rollback)
+        long actionCount = Stream.of(
+                        !body.isEmpty() || dryRun, watch, switchRegion != null, abort, rollbackRegion != null)
                 .filter(chosen -> chosen)
                 .count();
         if (actionCount > 1) {
@@ -160,11 +167,14 @@ final class RebuildCommand implements Callable<Integer> {
                 display.printMessage("aborted the rebuild of " + indexName);
                 return ExitCode.OK;
             }
+            if (rollbackRegion != null && !rollbackRegion.isEmpty()) {
+                rollBackRegion(target, display, rollbackRegion);
+                return ExitCode.OK;
+            }
             if (switchRegion != null) {
-                String query = switchRegion.isEmpty() ? "" : "?region=" + RestRequest.encodeSegment(switchRegion);
-                target.execute(RestRequest.create("POST", getPath() + "/_cutover" + query))
+                target.execute(RestRequest.create("POST", getPath() + "/_cutover" + formatRegionQuery(switchRegion)))
                         .requireJson();
-            } else if (rollback) {
+            } else if (rollbackRegion != null) {
                 JsonNode started = target.execute(RestRequest.create("POST", getPath() + "/_rollback"))
                         .requireJson();
                 display.printMessage("returning " + indexName + " to its previous layout, as generation "
@@ -179,6 +189,35 @@ final class RebuildCommand implements Callable<Integer> {
             }
         }
         return ExitCode.OK;
+    }
+
+    private void rollBackRegion(RestTarget target, LiveDisplay display, String region)
+            throws IOException, InterruptedException {
+        int generation = target.executeWithRetries(
+                        RestRequest.create("POST", getPath() + "/_rollback" + formatRegionQuery(region)), RETRY_TIMEOUT)
+                .requireJson()
+                .required("generation")
+                .asInt();
+        display.printMessage(
+                "returning " + indexName + " in " + region + " to its previous layout, as generation " + generation);
+        if (noWait) {
+            return;
+        }
+        while (target.executeWithRetries(RestRequest.create("GET", "/_replication"), RETRY_TIMEOUT)
+                        .requireJson()
+                        .path("regions")
+                        .path(region)
+                        .path("generations")
+                        .path(indexName)
+                        .asInt(0)
+                < generation) {
+            Thread.sleep(POLL_INTERVAL);
+        }
+        display.printMessage("generation " + generation + " is active in " + region);
+    }
+
+    private static String formatRegionQuery(String region) {
+        return region.isEmpty() ? "" : "?region=" + RestRequest.encodeSegment(region);
     }
 
     /** Returns the exit code, which is 1 if a document does not fit. */

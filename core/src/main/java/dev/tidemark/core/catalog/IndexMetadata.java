@@ -80,6 +80,15 @@ public record IndexMetadata(
                 .flatMap(fallback -> findGeneration(fallback.generationNumber()));
     }
 
+    /** Returns whether generation {@code number} is retained for a rollback, or is the target of one. */
+    public boolean isRollbackGeneration(int number) {
+        return (rebuild != null && rebuild.rollbackSeqNo() > 0)
+                ? getTargetGeneration().number() == number
+                : findRetainedGeneration()
+                        .filter(retained -> retained.number() == number)
+                        .isPresent();
+    }
+
     /** Returns the generation that {@code region} serves, followed by any that it builds or retains. */
     public List<Generation> listHeldGenerations(String region) {
         Generation active = getActiveGeneration(region);

@@ -3,6 +3,8 @@ package dev.tidemark.gateway.admin;
 import static dev.tidemark.gateway.admin.HomeCalls.TIMEOUT_PARAMETERS;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
@@ -17,11 +19,13 @@ import dev.tidemark.home.api.GetRebuildRequest;
 import dev.tidemark.home.api.RebuildStatus;
 import dev.tidemark.home.api.ReleaseGenerationRequest;
 import dev.tidemark.home.api.RollBackRebuildRequest;
+import dev.tidemark.home.api.RollBackRegionRequest;
 import dev.tidemark.home.catalog.RebuildOptions;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -44,7 +48,11 @@ public final class RebuildRoutes {
                         Access.ADMIN,
                         Route.addParameters(TIMEOUT_PARAMETERS, "region"),
                         this::allowCutover),
-                Route.of("POST /{index}/_rebuild/_rollback", Access.ADMIN, TIMEOUT_PARAMETERS, this::rollBackRebuild),
+                Route.of(
+                        "POST /{index}/_rebuild/_rollback",
+                        Access.ADMIN,
+                        Route.addParameters(TIMEOUT_PARAMETERS, "region"),
+                        this::rollBackRebuild),
                 Route.of(
                         "DELETE /{index}/_rebuild/_previous",
                         Access.ADMIN,
@@ -60,17 +68,28 @@ public final class RebuildRoutes {
 
     private CompletableFuture<RestResponse> beginRebuild(RestRequest request) {
         request.parseBodyObject();
-        return changeTarget(request, new BeginRebuildRequest(request.getIndexName(), request.getBody()));
+        return changeGeneration(
+                request,
+                new BeginRebuildRequest(request.getIndexName(), request.getBody()),
+                IndexMetadata::getTargetGeneration);
     }
 
     private CompletableFuture<RestResponse> rollBackRebuild(RestRequest request) {
-        return changeTarget(request, new RollBackRebuildRequest(request.getIndexName()));
+        String region = request.getParameters().get("region");
+        return region == null
+                ? changeGeneration(
+                        request, new RollBackRebuildRequest(request.getIndexName()), IndexMetadata::getTargetGeneration)
+                : changeGeneration(
+                        request,
+                        new RollBackRegionRequest(request.getIndexName(), region),
+                        index -> index.getActiveGeneration(region));
     }
 
-    private CompletableFuture<RestResponse> changeTarget(RestRequest request, Request<CatalogResponse> change) {
+    private CompletableFuture<RestResponse> changeGeneration(
+            RestRequest request, Request<CatalogResponse> change, Function<IndexMetadata, Generation> resultSelector) {
         String indexName = request.getIndexName();
         return home.callOnce(request, change)
-                .thenApply(begun -> begun.catalog().getIndex(indexName).getTargetGeneration())
+                .thenApply(changed -> resultSelector.apply(changed.catalog().getIndex(indexName)))
                 .thenApply(generation -> RestResponse.ofJson(
                         202, Json.MAPPER.createObjectNode().put("generation", generation.publicNumber())));
     }

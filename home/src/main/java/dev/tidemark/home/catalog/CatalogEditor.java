@@ -103,11 +103,11 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     public Catalog allowCutover(String name, @Nullable String region) {
         IndexMetadata index = catalog.getIndex(name);
         Rebuild rebuild = getRebuild(index).heldRegions().isEmpty() ? getStartedRebuild(index) : getRebuild(index);
-        List<String> regions = catalog.topology().listRegions();
-        if (region != null && !regions.contains(region)) {
-            throw ApiException.illegalArgument("unknown region [" + region + "]; expected one of " + regions);
+        if (region != null) {
+            checkRegion(region);
         }
-        Rebuild allowed = rebuild.allowCutover(regions, candidate -> region == null || region.equals(candidate));
+        Rebuild allowed = rebuild.allowCutover(
+                catalog.topology().listRegions(), candidate -> region == null || region.equals(candidate));
         if (allowed.equals(rebuild)) {
             return catalog;
         }
@@ -174,6 +174,44 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         return putRebuild(index, generations, index.activeGenerations(), rollback);
     }
 
+    /**
+     * Switches {@code region} back to the retained generation, until it is allowed to cut over again. Both generations get
+     * the next public numbers, so that neither this switch nor a later cutover lowers the number of any region.
+     * {@code models/rollback.pml} checks this.
+     */
+    public Catalog rollBackRegion(String name, String region) {
+        IndexMetadata index = catalog.getIndex(name);
+        checkRegion(region);
+        Rebuild rebuild = getStartedRebuild(index);
+        Generation target = index.getTargetGeneration();
+        if (listBuildingRegions(index).contains(region)) {
+            throw createConflict(
+                    index, "does not serve generation " + rebuild.generation() + " in region [" + region + "]");
+        }
+        Generation previous = index.findRetainedGeneration()
+                .orElseThrow(() -> createConflict(
+                        index, "retains no generation before " + rebuild.generation() + "; see [keep_previous]"));
+        List<Generation> generations = new ArrayList<>(index.generations());
+        generations.removeAll(List.of(previous, target));
+        generations.add(previous.withPublicNumber(rebuild.generation() + 1));
+        generations.add(target.withPublicNumber(rebuild.generation() + 2));
+        Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
+        activeGenerations.put(region, previous.number());
+        List<String> otherRegions = catalog.topology().listRegions().stream()
+                .filter(other -> !other.equals(region))
+                .toList();
+        Rebuild manualRebuild = new Rebuild(
+                generations.getLast().publicNumber(),
+                Rebuild.State.STARTED,
+                true,
+                otherRegions.stream().filter(rebuild::allowsCutover).toList(),
+                null,
+                otherRegions.stream().filter(rebuild.heldRegions()::contains).toList(),
+                rebuild.fallback(),
+                0);
+        return putRebuild(index, generations, activeGenerations, manualRebuild);
+    }
+
     /** Lets the regions that have switched delete the generation before the latest rebuild. */
     public Catalog releaseRetainedGeneration(String name) {
         IndexMetadata index = catalog.getIndex(name);
@@ -227,12 +265,20 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         return index.rebuild();
     }
 
+    private void checkRegion(String region) {
+        List<String> regions = catalog.topology().listRegions();
+        if (!regions.contains(region)) {
+            throw ApiException.illegalArgument("unknown region [" + region + "]; expected one of " + regions);
+        }
+    }
+
     private static boolean isRebuildRevocable(IndexMetadata index) {
         Rebuild rebuild = index.rebuild();
         return rebuild != null
                 && rebuild.state() == Rebuild.State.STARTED
                 && rebuild.rollbackSeqNo() == 0
-                && !index.activeGenerations().containsValue(rebuild.generation());
+                && !index.activeGenerations()
+                        .containsValue(index.getTargetGeneration().number());
     }
 
     private static Rebuild getStartedRebuild(IndexMetadata index) {

@@ -171,6 +171,10 @@ final class Leader {
         return catalogService.changeCatalog(new ReseedPlanner(regions.listRecentStatuses(), epochId)::planCatalog);
     }
 
+    CompletableFuture<CatalogResponse> rollBackRegion(String indexName, String region) {
+        return catalogService.changeCatalog(editor -> rebuilds.rollBackRegion(editor, indexName, region));
+    }
+
     CompletableFuture<RebuildStatus> describeRebuild(String indexName) {
         return catalogService.readCatalog(catalog -> rebuilds.describeRebuild(catalog, catalog.getIndex(indexName)));
     }

@@ -24,6 +24,7 @@ import dev.tidemark.home.api.RemoveNodeRequest;
 import dev.tidemark.home.api.RemoveRegionRequest;
 import dev.tidemark.home.api.ReseedRequest;
 import dev.tidemark.home.api.RollBackRebuildRequest;
+import dev.tidemark.home.api.RollBackRegionRequest;
 import dev.tidemark.home.api.UpdateAliasesRequest;
 import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import dev.tidemark.home.api.UpdateSettingsRequest;
@@ -83,6 +84,9 @@ public final class LeaderService {
                 (current, _) -> current.describeReplication(context.node().name()));
         registerHandler(ReseedRequest.class, (current, _) -> current.reseedRegions());
         registerHandler(GetRebuildRequest.class, (current, request) -> current.describeRebuild(request.indexName()));
+        registerHandler(
+                RollBackRegionRequest.class,
+                (current, request) -> current.rollBackRegion(request.indexName(), request.region()));
         registerHandler(
                 CreateIndexRequest.class,
                 (current, request) -> current.getCatalogService().createIndex(request));

@@ -2,6 +2,7 @@ package dev.tidemark.home.leader;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -34,9 +35,10 @@ final class RebuildMonitor {
     /** How long a cutover waits for a replica that is down or has failed, once another copy of its shard is ready. */
     private static final Duration MISSING_REPLICA_TIMEOUT = Duration.ofSeconds(10);
 
-    private record BuildId(long indexId, int generation, String region) {
+    private record BuildId(long indexId, int generation, long rollbackSeqNo, String region) {
         static BuildId ofTarget(IndexMetadata index, String region) {
-            return new BuildId(index.id(), index.getTargetGeneration().publicNumber(), region);
+            long rollbackSeqNo = index.rebuild() == null ? 0 : index.rebuild().rollbackSeqNo();
+            return new BuildId(index.id(), index.getTargetGeneration().number(), rollbackSeqNo, region);
         }
     }
 
@@ -126,6 +128,27 @@ final class RebuildMonitor {
                 if (TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - sinceNanos) >= retentionMillis) {
                     next = editor.releaseRetainedGeneration(index.name());
                 }
+            }
+        }
+        return next;
+    }
+
+    /** Returns the catalog in which {@code region} serves the retained generation, if each shard has a current replica. */
+    Catalog rollBackRegion(CatalogEditor editor, String indexName, String region) {
+        Catalog next = editor.rollBackRegion(indexName, region);
+        IndexMetadata index = next.getIndex(indexName);
+        Generation previous = index.getActiveGeneration(region);
+        Map<ShardId, Map<String, ReplicaStatus>> replicas = regions.findNewestStatus(region)
+                .filter(_ -> regions.isReachable(region))
+                .map(status -> collectReplicas(status, index, previous))
+                .orElseThrow(() -> ApiException.unavailable("region [" + region + "] is unreachable"));
+        long beginSeqNo = index.getTargetGeneration().beginSeqNo();
+        for (ShardId shard : index.listShards(previous)) {
+            if (previous.listReplicaNodes(region, shard.shardNumber()).stream()
+                    .map(replicas.getOrDefault(shard, Map.of())::get)
+                    .noneMatch(replica -> replica != null && isCurrent(replica, beginSeqNo))) {
+                throw ApiException.unavailable("shard " + shard.shardNumber() + " of the previous generation of index ["
+                        + index.name() + "] has no current replica in region [" + region + "]");
             }
         }
         return next;

@@ -27,6 +27,7 @@ import dev.tidemark.home.api.RebuildStatus.State;
 import dev.tidemark.home.api.ReleaseGenerationRequest;
 import dev.tidemark.home.api.ReplicationStatus;
 import dev.tidemark.home.api.RollBackRebuildRequest;
+import dev.tidemark.home.api.RollBackRegionRequest;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.transport.Request;
@@ -242,8 +243,10 @@ class RebuildTest {
                 .extracting(Generation::number)
                 .containsExactly(2, 1);
         Tick tickBeforeRollback = home.getApplied().tick();
+        assertThat(List.of(1, 2)).filteredOn(getIndex()::isRollbackGeneration).containsExactly(1);
 
         home.call(new RollBackRebuildRequest(INDEX_NAME));
+        assertThat(List.of(1, 2)).filteredOn(getIndex()::isRollbackGeneration).containsExactly(1);
         assertThat(getIndex().listHeldGenerations("eu"))
                 .extracting(Generation::publicNumber)
                 .containsExactly(3);
@@ -257,6 +260,75 @@ class RebuildTest {
         assertThat(getStatus().generation()).isEqualTo(3);
         assertThat(getStatus().state()).isEqualTo(RebuildStatus.State.ACTIVE);
         assertThat(beginRebuild("{}").number()).isEqualTo(4);
+    }
+
+    @Test
+    void returnsOneRegionUntilItsNextCutover() {
+        beginRebuild("{'keep_previous':'1m'}");
+        List.of("us", "eu").forEach(this::reportReady);
+        rollBackRegion("eu");
+        home.simulation.runFor(Duration.ofMinutes(2));
+        List.of("eu", "us").forEach(this::reportReady);
+
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 2, "eu", 1));
+        assertThat(getIndex().listHeldGenerations("eu"))
+                .extracting(Generation::publicNumber)
+                .containsExactly(3, 4);
+        assertThat(getIndex().listHeldGenerations("us"))
+                .extracting(Generation::publicNumber)
+                .containsExactly(4, 3);
+        assertThat(getStatus().regions().get("eu").state()).isEqualTo(State.READY);
+        assertThat(getStatus().regions().get("us").state()).isEqualTo(State.ACTIVE);
+        assertFailure(new AbortRebuildRequest(INDEX_NAME), 409);
+
+        home.call(new AllowCutoverRequest(INDEX_NAME, "eu"));
+        reportReady("eu");
+        assertThat(getIndex().getActiveGeneration("eu").publicNumber()).isEqualTo(4);
+        home.call(new RollBackRebuildRequest(INDEX_NAME));
+        List.of("us", "eu").forEach(this::reportReady);
+        assertThat(getIndex().generations())
+                .extracting(Generation::publicNumber)
+                .containsExactly(5);
+    }
+
+    @Test
+    void abortsARebuildOnceItsOnlyCanaryHasReturned() {
+        beginRebuild("{'cutover':'manual'}");
+        home.call(new AllowCutoverRequest(INDEX_NAME, "eu"));
+        List.of("us", "eu").forEach(this::reportReady);
+        rollBackRegion("eu");
+        home.call(new AbortRebuildRequest(INDEX_NAME));
+
+        assertThat(getIndex().generations())
+                .extracting(Generation::publicNumber)
+                .containsExactly(3);
+        assertThat(beginRebuild("{}").number()).isEqualTo(5);
+    }
+
+    @Test
+    void returnsARegionOnlyToACurrentRetainedGeneration() {
+        RollBackRegionRequest request = new RollBackRegionRequest(INDEX_NAME, "eu");
+        assertFailure(request, 404);
+        Generation previous = getIndex().getTargetGeneration();
+        beginRebuild("{'keep_previous':'1h'}");
+        assertFailure(new RollBackRegionRequest(INDEX_NAME, "mars"), 400);
+        assertFailure(request, 409);
+        List.of("us", "eu").forEach(this::reportReady);
+        assertFailure(request, 503);
+
+        Tick oldTick = home.getApplied().tick();
+        reportGeneration("eu", previous, (shard, _) -> createCurrentReplica(shard));
+        home.simulation.runFor(Duration.ofSeconds(5));
+        assertThatThrownBy(() -> home.call(request)).hasMessageContaining("region [eu] is unreachable");
+        home.write(createIndexWrite("a", "{}"));
+        home.simulation.runFor(Duration.ofSeconds(5));
+        reportGeneration("eu", previous, (shard, _) -> createFollowingReplica(shard, oldTick));
+        assertThatThrownBy(() -> home.call(request)).hasMessageContaining("no current replica in region [eu]");
+
+        reportGeneration("eu", previous, (shard, _) -> createCurrentReplica(shard));
+        home.call(new ReleaseGenerationRequest(INDEX_NAME));
+        assertFailure(request, 409);
+        assertThat(getIndex().getActiveGeneration("eu").publicNumber()).isEqualTo(2);
     }
 
     @Test
@@ -309,16 +381,29 @@ class RebuildTest {
                         failure -> assertThat(failure.getStatus()).isEqualTo(expectedStatus));
     }
 
+    private void rollBackRegion(String region) {
+        reportGeneration(
+                region,
+                getIndex().findRetainedGeneration().orElseThrow(),
+                (shard, copy) -> copy == 0 ? createCurrentReplica(shard) : null);
+        home.call(new RollBackRegionRequest(INDEX_NAME, region));
+    }
+
     private void reportReady(String region) {
         reportRegion(region, (shard, _) -> createCurrentReplica(shard));
     }
 
     /** Reports the target generation's replicas by shard and copy number; null omits a replica. */
     private void reportRegion(String region, BiFunction<ShardId, Integer, ReplicaStatus> replicaFactory) {
+        reportGeneration(region, getIndex().getTargetGeneration(), replicaFactory);
+    }
+
+    private void reportGeneration(
+            String region, Generation generation, BiFunction<ShardId, Integer, ReplicaStatus> replicaFactory) {
         IndexMetadata index = getIndex();
         Map<String, List<ReplicaStatus>> replicas = new HashMap<>();
-        for (ShardId shard : index.listShards(index.getTargetGeneration())) {
-            List<String> nodes = index.getTargetGeneration().listReplicaNodes(region, shard.shardNumber());
+        for (ShardId shard : index.listShards(generation)) {
+            List<String> nodes = generation.listReplicaNodes(region, shard.shardNumber());
             for (int copy = 0; copy < nodes.size(); copy++) {
                 ReplicaStatus replica = replicaFactory.apply(shard, copy);
                 if (replica != null) {

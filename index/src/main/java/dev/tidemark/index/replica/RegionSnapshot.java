@@ -136,6 +136,14 @@ final class RegionSnapshot {
                         .isPresent();
     }
 
+    /** Searches that overload a bad layout suspend background work, and must not prevent its rollback. */
+    boolean isBackground(ShardId shard) {
+        return !isServed(shard)
+                && findLatestIndex(shard)
+                        .filter(index -> index.isRollbackGeneration(shard.generation()))
+                        .isEmpty();
+    }
+
     boolean isReadAtPoint(ShardId shard) {
         return findPointGeneration(shard).isPresent();
     }

@@ -206,9 +206,8 @@ public final class ReplicaManager {
         pointHistory.observePoint(current.getPointSeqNo());
         Set<ShardId> placedShards = current.listPlacedShards();
         placedShards.forEach(shard -> slots.computeIfAbsent(shard, _ -> new Slot(now)));
-        Set<ShardId> backgroundShards = slots.keySet().stream()
-                .filter(shard -> !current.isServed(shard))
-                .collect(Collectors.toSet());
+        Set<ShardId> backgroundShards =
+                slots.keySet().stream().filter(current::isBackground).collect(Collectors.toSet());
         services.scheduler().setBackgroundShards(backgroundShards);
         RestoreBudget budget = new RestoreBudget(openReplicas.values(), backfillWindowSize, updateDiskPressure());
         List<Map.Entry<ShardId, Slot>> entries = new ArrayList<>(slots.entrySet());

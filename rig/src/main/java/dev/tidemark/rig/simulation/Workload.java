@@ -20,6 +20,7 @@ import dev.tidemark.home.api.GetNodesRequest;
 import dev.tidemark.home.api.RemoveNodeRequest;
 import dev.tidemark.home.api.ReseedRequest;
 import dev.tidemark.home.api.RollBackRebuildRequest;
+import dev.tidemark.home.api.RollBackRegionRequest;
 import dev.tidemark.home.api.UpdateIndexSettingsRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteResult;
@@ -131,6 +132,10 @@ final class Workload {
 
     void rollBackRebuild(String name) {
         callHome(new RollBackRebuildRequest(name));
+    }
+
+    CompletableFuture<?> rollBackRegion(String name, String region) {
+        return callHome(new RollBackRegionRequest(name, region));
     }
 
     /** Begins a rebuild that regions can take back for up to 3 s after the last cutover. */
