@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -73,9 +74,17 @@ class ResponseLimitsTest {
                                 .join()
                                 .body(),
                         UTF_8);
-                assertThat(response.substring(0, 1000)).contains("\"doc_count\":0");
-                assertThat(response.substring(response.length() - 1000)).contains("search.max_fetch_bytes");
+                // The items run concurrently, so any of them may be the first to reach the limit.
+                long answeredCount = countMatches(response, "\"status\":200");
+                long refusedCount = countMatches(response, "search.max_fetch_bytes[^}]*},\"status\":400");
+                assertThat(answeredCount).isBetween(1L, 255L);
+                assertThat(answeredCount + refusedCount).isEqualTo(256);
+                assertThat(countMatches(response, "\"doc_count\":0")).isEqualTo(answeredCount * 60_000);
             }
+        }
+
+        private static long countMatches(String text, String regex) {
+            return Pattern.compile(regex).matcher(text).results().count();
         }
 
         private static void assertRefused(JsonNode response) {
