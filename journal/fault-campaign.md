@@ -172,7 +172,7 @@ Found and changed:
 1. **`ap` was 4 to 10 s behind for over a minute in run 9.** Flow control alternated between `SATURATED` and `IMPAIRED` every few seconds, and the relay changed
    parent five times in 10 s. It is not diagnosed. Run `d27396d` under the same driver first.
 2. **The rebuild from home did not end under faults.** Home had built every shard after 65 s. But a copy only mirrors files until every shard is built, so each emptied builder started
-   its shards from zero. After the load, a node's copies reached the read point one at a time, 7 s apart.
+   its shards from zero. After the load, a node's copies reached the read point one at a time, 7 s apart. [Changed since](rebuild-takeover.md#rebuilds-that-did-not-end).
 3. **A disk that fills in a rebuild can stay full** (run 7; not seen in run 9). Serving shards had 700 MB against their peers' 270. Only unfinished backfills are discarded, and a merge that
-   would reclaim deletions waits for free space. Why those shards grew first is unknown; serving merges share their reservations with those of the rebuild.
+   would reclaim deletions waits for free space. Why those shards grew first is unknown; serving merges share their reservations with those of the rebuild. [Changed since](resource-budgets.md#the-disk).
 4. A follower was still 10 s behind 38 s after its restart, and the leader's partition then cost 3.3 s ([log-catch-up.md](log-catch-up.md)).

@@ -1,9 +1,9 @@
 # When a copy takes over a rebuild's shard
 
-2027-01-08. **Decision:** a backfill that stops for a peer does not raise the position that the peer must have reached. A copy of a generation
-that does not serve waits for an unavailable peer for as long as it has been copying, up to 90 s.
+2027-01-08. **Decision:** each prefetch ends in a durable commit, from which the copy continues if its peer is lost. A replica of a rebuild copies
+any exact peer, however far behind. A cutover waits 60 s for a lagging minority. A backfill that stops for a peer does not raise the position that the peer must have reached.
 
-## The problem
+## A livelock of redundant backfills
 In a fault run on separate machines (two copies, 10 to 12 shards from home, 30,000 writes/s, 50 s of retention), a rebuild stood at 95 to 100%
 in all five regions after six minutes. One region had built all twelve shards after 100 s.
 
@@ -16,14 +16,24 @@ in all five regions after six minutes. One region had built all twelve shards af
 `RecoveryTest` reproduces the first two, and failed on them before the changes. The third has no test of its own. The first guess, two
 backfills that yield to each other, was wrong: the peers were exact.
 
-## Options
-- A fixed timeout would delay the takeover of a small shard, which a new backfill builds in a second. With the age of the copy as the timeout,
-  waiting for a peer that never returns costs at most as much time as the copy had already taken.
-- Letting copies follow the stream once their own shard is built gives it a second usable replica sooner, but that filled the disks before.
+A transfer waits for an unavailable peer for as long as it has run, up to 90 s, so waiting in vain costs at most what cancelling would.
 
-Neither was measured.
+## Rebuilds that did not end
+Two later runs on separate machines had no cutover under load: [one under repeated faults](fault-campaign.md), and [one at the peak](regional-peak.md) that lost a machine after 390 s.
 
-## What remains
-The fault run was not repeated. Its builders were more than 10 s behind the stream for minutes after their backfills, probably for lack of CPU,
-and a cutover needs every live replica within 2 s. The redundant backfills were part of that load; their share is unknown.
-A replica that opens empty beside a peer that lags by over 10 s still runs a backfill until the peer has reached the position at which it opened.
+| evidence in the logs | cause | change |
+| --- | --- | --- |
+| 92 s after the loss, a copy of the lost builder started from zero, and took 212 s. Emptied builders did the same for finished shards. | Prefetched files were no commit. Nothing could open them, and a restart deleted them. | Each prefetch is a commit, with the peer's cursor. The next one links the files that have not changed. |
+| At 900 s, 42 of 44 live replicas had been current for over a minute. The other two were on a machine that lost 3.7 of 8 cores to its host. | The cutover waited for every live replica. **Our first guess, the dead machine, was wrong:** that wait is 10 s. | It waits 60 s, once each shard has a majority of current replicas, and at least two. |
+| After eleven minutes of prefetching, those two lacked all of their 199 and 265 files. A node fetched 12 MB/s for three shards. | One chunk was in flight, and the limit of 26 MB/s ignored its round trip. Whether these files were replaced by merges or deleted by a timeout, the logs do not say. | Four chunks are in flight. A timeout no longer deletes the previous commit. |
+| (From the code) | An empty replica ran a backfill beside an exact peer that was over 10 s behind. It also preceded a peer that had every document but a gap. | It copies that peer, and yields to one at a gap. |
+
+`RecoveryTest` and `RebuildTest` have a case for all but the third, and each failed before its change.
+
+| option | verdict |
+| --- | --- |
+| Copies follow the stream once their own shard is built | It protects only finished shards. At the peak it takes 0.2 to 0.3 cores per replica from the builders on the same nodes, which have under one. |
+| **A commit for each prefetch** (chosen) | It also protects an unfinished backfill, for the price of keeping a merge's inputs until the next commit is complete. |
+| Cut over once each shard has one current replica | With two copies, one fault in the next minute would make the index unavailable, and half of the search capacity would be missing. |
+
+The first and the last were not measured.

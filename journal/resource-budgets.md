@@ -27,6 +27,15 @@ under a quarter of the reserve, so a small index outlasts the large one that fil
 A rebuild whose live documents do not fit still pauses until space is added or it is aborted. Failing it instead would discard the
 work of every other region.
 
+**A disk that stayed full.** In a fault run, two disks of 8 GB filled in a rebuild. Their serving shards had grown from 270 to 700 MB, and then failed at every flush,
+while seven finished replicas of the new generation kept their files. Three rules let that happen:
+
+| rule | now |
+| --- | --- |
+| All merges shared 40% of the free space. Eight background merges of 200 MB, which got almost no CPU, could hold all of it. That this started the growth is inferred from the sizes. | A serving merge has 75%, and counts no background reservation. |
+| Only unfinished backfills were deleted. | Any replica that does not serve is. A finished one is first withdrawn for 5 s, because its cutover may be on its way. |
+| The policy chose merges of up to 256 MB whatever was free, and they never started. | Down to 32 MB, which needs no reservation. |
+
 ## File mappings
 900 replicas on a node, at 300 writes/s, crashed the JVM at `vm.max_map_count` after 100 s: each tiny segment mapped about 12 files.
 

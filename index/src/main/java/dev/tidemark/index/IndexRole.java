@@ -145,7 +145,6 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         int threadCount = context.settings().get(SearchSettings.THREAD_COUNT);
         ReadQueue.Limits limits = new ReadQueue.Limits(
                 threadCount > 0 ? threadCount : coreCount, context.settings().get(SearchSettings.QUEUE_SIZE));
-        return new CpuScheduler(
-                context.loop(), coreCount, KernelStatistics.openSpareCpuCount(), limits, context.metrics());
+        return new CpuScheduler(context.loop(), coreCount, limits, context.metrics());
     }
 }

@@ -15,15 +15,12 @@ import dev.tidemark.home.api.RebuildStatus.State;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.flow.CommitTimeline;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
@@ -32,17 +29,12 @@ final class RebuildMonitor {
     /** A replica is current if it holds a tick that covers every record older than this. */
     private static final Duration MAX_CURRENT_BACKLOG_AGE = Duration.ofSeconds(2);
 
-    /** How long a cutover waits for a replica that is down or has failed, once another copy of its shard is ready. */
-    private static final Duration MISSING_REPLICA_TIMEOUT = Duration.ofSeconds(10);
-
     private record BuildId(long indexId, int generation, long rollbackSeqNo, String region) {
         static BuildId ofTarget(IndexMetadata index, String region) {
             long rollbackSeqNo = index.rebuild() == null ? 0 : index.rebuild().rollbackSeqNo();
             return new BuildId(index.id(), index.getTargetGeneration().number(), rollbackSeqNo, region);
         }
     }
-
-    private record Copy(ShardId shard, String node) {}
 
     /** One region's work on one generation. */
     private static final class Build {
@@ -51,12 +43,7 @@ final class RebuildMonitor {
         long firstDocumentsDone;
         long firstProgressNanos;
 
-        /** By relay, because one that is cut off from the others sees only some of the replicas. */
-        final Map<String, Long> usableSinceNanos = new HashMap<>();
-
-        /** A replica that fails again and again, as on a full disk, would restart the timeout each time it reopens. */
-        final Set<Copy> failedCopies = new HashSet<>();
-
+        final CutoverCondition condition = new CutoverCondition();
         boolean ready;
         boolean observed;
     }
@@ -232,30 +219,8 @@ final class RebuildMonitor {
         // A report from before a rollback may list replicas that the region has deleted since.
         long rollbackSeqNo = CatalogEditor.getRebuild(index).rollbackSeqNo();
         long beginSeqNo = Math.max(target.beginSeqNo(), rollbackSeqNo);
-        boolean usable = true;
-        boolean complete = true;
-        for (ShardId shard : index.listShards(target)) {
-            List<String> nodes = target.listReplicaNodes(status.region(), shard.shardNumber());
-            List<ReplicaStatus> liveCopies = new ArrayList<>();
-            replicas.getOrDefault(shard, Map.of()).forEach((node, replica) -> {
-                Copy copy = new Copy(shard, node);
-                if (replica.state() == ReplicaStatus.State.FAILED) {
-                    build.failedCopies.add(copy);
-                }
-                if (nodes.contains(node) && (isCurrent(replica, beginSeqNo) || !build.failedCopies.contains(copy))) {
-                    liveCopies.add(replica);
-                }
-            });
-            usable &= (nodes.isEmpty() || !liveCopies.isEmpty())
-                    && liveCopies.stream().allMatch(replica -> isCurrent(replica, beginSeqNo));
-            complete &= liveCopies.size() == nodes.size();
-        }
-        long nanoTime = loop.getNanoTime();
-        long usableSinceNanos = build.usableSinceNanos.computeIfAbsent(status.relayNode(), _ -> nanoTime);
-        if (!usable) {
-            build.usableSinceNanos.remove(status.relayNode());
-        }
-        build.ready = usable && (complete || nanoTime - usableSinceNanos >= MISSING_REPLICA_TIMEOUT.toNanos());
+        build.ready = build.condition.evaluateReport(
+                index, status, replicas, replica -> isCurrent(replica, beginSeqNo), loop.getNanoTime());
     }
 
     private boolean isCurrent(ReplicaStatus replica, long beginSeqNo) {

@@ -144,6 +144,22 @@ class RebuildTest {
     }
 
     @Test
+    void stopsWaitingForALaggingReplicaOnlyBesideACurrentMajority() {
+        beginRebuild("{'settings':{'number_of_replicas':2}}");
+        for (int second = 0; second <= 70; second += 7) {
+            assertThat(getIndex().getActiveGeneration("eu").number()).isEqualTo(second <= 63 ? 1 : 2);
+            reportRegion(
+                    "eu",
+                    (shard, copy) -> copy < 2 ? createCurrentReplica(shard) : createBackfillingReplica(shard, 9, null));
+            reportRegion(
+                    "us",
+                    (shard, copy) -> copy < 1 ? createCurrentReplica(shard) : createBackfillingReplica(shard, 9, null));
+            home.simulation.runFor(Duration.ofSeconds(7));
+        }
+        assertThat(getIndex().getActiveGeneration("us").number()).isEqualTo(1);
+    }
+
+    @Test
     void failsOnStoredDocumentAndNeverReusesGenerationNumber() {
         beginRebuild("{'mappings':{'properties':{'price':{'type':'long'}}}}");
         assertThat(home.write(createIndexWrite("a", "{'price':'low'}"))

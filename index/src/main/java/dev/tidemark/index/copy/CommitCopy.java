@@ -17,6 +17,7 @@ import dev.tidemark.index.store.ShardStorage.CommitFile;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -32,10 +33,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt to copy a peer's newest exact commit into the local storage. Confined to the event loop.
+ * One attempt to copy a peer's newest commit into the local storage. It transfers only the files that it lacks, and
+ * after an interruption it starts a new round with the commit that the peer then has. Confined to the event loop.
  *
- * <p>While the region runs backfills, the attempt prefetches the files of the peer's newest commit at a low rate, in
- * rounds that each replace what merges have replaced. Only a commit that is described after the prefetch is imported.
+ * <p>A prefetch takes the peer's next commit, exact or not. Otherwise the result is an exact commit that was described
+ * after {@link #endPrefetch}.
  */
 public final class CommitCopy {
     /** The largest part of a file that one request may ask for. G1 allocates 512 KB or more in the old generation. */
@@ -44,11 +46,10 @@ public final class CommitCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CommitCopy.class);
     private static final int CHUNKS_IN_FLIGHT = 16;
 
-    /** A prefetch requests one chunk in this time, or 26 MB/s, which exceeds the growth of a shard. */
-    private static final Duration PACED_CHUNK_INTERVAL = Duration.ofMillis(10);
+    /** For a prefetch, and for a generation that does not serve: at most 105 MB/s, because searches share the link. */
+    private static final int PACED_CHUNKS_IN_FLIGHT = 4;
 
-    /** The chunks per interval after the prefetch, for a generation that does not serve. Searches share the link. */
-    private static final int BACKGROUND_CHUNKS_IN_FLIGHT = 2;
+    private static final Duration PACED_CHUNK_INTERVAL = Duration.ofMillis(10);
 
     private static final Duration PREFETCH_POLL_INTERVAL = Duration.ofSeconds(2);
     /** A peer that follows the stream commits every few seconds, and its newest files are the first to be replaced. */
@@ -58,6 +59,15 @@ public final class CommitCopy {
 
     /** {@code serving} tells whether the generation of the shard serves. */
     public record Environment(Endpoint endpoint, Executor executor, IndexMetrics metrics, BooleanSupplier serving) {}
+
+    /** An incomplete local commit, with the files that it reuses from the replica's commit {@code base}. */
+    public record Target(long commitId, @Nullable Commit base, List<CommitFile> files) {
+        /** Blocks. {@code base} must not be deleted meanwhile. */
+        public static Target createTarget(ShardStorage storage, @Nullable Commit base) throws IOException {
+            long commitId = storage.beginImport();
+            return new Target(commitId, base, base == null ? List.of() : storage.reuseFiles(commitId, base.id()));
+        }
+    }
 
     private final Environment environment;
     private final TaskScope replicaScope;
@@ -74,6 +84,8 @@ public final class CommitCopy {
     private boolean prefetching;
     private boolean awaitingPoll;
     private boolean paused;
+    private boolean transferStarted;
+    private boolean finishing;
 
     /** Set from a pause or a failed request until the round has ended. */
     private boolean interrupted;
@@ -88,9 +100,9 @@ public final class CommitCopy {
     private int chunksInFlight;
 
     /**
-     * Starts the copy. A failure of the local disk goes to {@code replicaScope}.
+     * A failure of the local disk goes to {@code replicaScope}.
      *
-     * @param prefetching whether the peer is not exact yet
+     * @param prefetching whether the replica will only store the commit
      * @param onFinished receives the local commit, or nothing if the peer could not provide one
      */
     public CommitCopy(
@@ -109,10 +121,19 @@ public final class CommitCopy {
         this.peer = new Address(peerNode, Role.INDEX);
         this.onFinished = onFinished;
         this.prefetching = prefetching;
-        scope.submitTask(environment.executor(), storage::beginImport, id -> {
-            importId = id;
+    }
+
+    /** Starts to fill {@code target}, or deletes it if the copy has been cancelled. */
+    public void startCopy(Target target) {
+        importId = target.commitId();
+        importedFiles.addAll(target.files());
+        if (!scope.isOpen()) {
+            replicaScope.submitAction(environment.executor(), () -> storage.deleteCommit(target.commitId()), () -> {});
+        } else if (target.base() == null) {
             requestDescription();
-        });
+        } else {
+            scheduleDescription(getPollInterval(target.base()));
+        }
     }
 
     public String getPeerNode() {
@@ -123,10 +144,17 @@ public final class CommitCopy {
         return prefetching;
     }
 
-    /** Continues to the exact commit that the peer now has. */
+    /** Returns whether cancelling the copy would discard transferred bytes. */
+    public boolean hasStartedTransfer() {
+        return transferStarted;
+    }
+
+    /** Continues to the exact commit that the peer now has, unless the prefetched one is being stored. */
     public void endPrefetch() {
-        prefetching = false;
-        pollDescription();
+        if (!finishing) {
+            prefetching = false;
+            pollDescription();
+        }
     }
 
     /** A paused copy keeps its complete files, and continues as a prefetch. One that has all files finishes. */
@@ -154,6 +182,14 @@ public final class CommitCopy {
     /** Returns the position from which the copy will replay, once it is known. */
     public Optional<Long> findReplaySeqNo() {
         return Optional.ofNullable(source).map(Commit::getSeqNo);
+    }
+
+    /** Returns a phrase for the log, which follows the name of the shard. */
+    public String describeProgress() {
+        long missingBytes =
+                remainingFiles.stream().mapToLong(CommitFile::length).sum() - nextOffset;
+        return (prefetching ? "prefetches" : "copies") + " from " + peer.node() + ", and lacks " + (missingBytes >> 20)
+                + " MB";
     }
 
     private void requestDescription() {
@@ -220,7 +256,7 @@ public final class CommitCopy {
     }
 
     private void requestChunks(Commit commit) {
-        int maxChunkCount = prefetching ? 1 : isPaced() ? BACKGROUND_CHUNKS_IN_FLIGHT : CHUNKS_IN_FLIGHT;
+        int maxChunkCount = isPaced() ? PACED_CHUNKS_IN_FLIGHT : CHUNKS_IN_FLIGHT;
         interrupted |= paused && !remainingFiles.isEmpty();
         while (!interrupted && chunksInFlight < maxChunkCount && !remainingFiles.isEmpty()) {
             CommitFile file = remainingFiles.element();
@@ -233,6 +269,7 @@ public final class CommitCopy {
                 nextOffset = 0;
             }
             chunksInFlight++;
+            transferStarted = true;
             scope.awaitResponse(
                     environment.endpoint().call(peer, Lane.BULK, request, TIMEOUT),
                     chunk -> writeChunk(commit, request, chunk),
@@ -244,12 +281,12 @@ public final class CommitCopy {
     }
 
     private void finishRound(Commit commit) {
-        if (source != null && !interrupted) {
+        if (!interrupted && (source != null || (prefetching && transferStarted))) {
             finishImport(commit.state());
             return;
         }
         endLease();
-        Duration delay = commit.state().isExact() && !interrupted ? FOLLOWING_POLL_INTERVAL : PREFETCH_POLL_INTERVAL;
+        Duration delay = interrupted ? PREFETCH_POLL_INTERVAL : getPollInterval(commit);
         if (interrupted) {
             if (nextOffset > 0) {
                 markIncomplete(remainingFiles.element());
@@ -262,6 +299,10 @@ public final class CommitCopy {
             interrupted = false;
         }
         scheduleDescription(delay);
+    }
+
+    private static Duration getPollInterval(Commit previous) {
+        return previous.state().isExact() ? FOLLOWING_POLL_INTERVAL : PREFETCH_POLL_INTERVAL;
     }
 
     /** A peer suspends background work while its searches queue, so a timeout must not discard gigabytes. */
@@ -317,10 +358,15 @@ public final class CommitCopy {
     }
 
     private void finishImport(ShardState peerState) {
+        finishing = true;
         endLease();
         long commitId = importId;
         ShardState state = new ShardState(
-                peerState.tick(), peerState.history(), peerState.getSeqNo(), null, peerState.unindexedDocumentError());
+                peerState.tick(),
+                peerState.history(),
+                peerState.isExact() ? peerState.getSeqNo() : 0,
+                peerState.backfill(),
+                peerState.unindexedDocumentError());
         scope.submitTask(
                 environment.executor(),
                 () -> storage.finishImport(commitId, state),

@@ -78,10 +78,10 @@ final class CommitFiles {
                 .toList();
     }
 
-    /** Checks the checksum of every file of the commit in {@code directory}, and returns the bytes read. */
-    static long verifyFiles(Directory directory) throws IOException {
+    /** Checks the checksums of the files {@code names}, and returns the bytes read. */
+    static long verifyFiles(Directory directory, List<String> names) throws IOException {
         long byteCount = 0;
-        for (String name : listFiles(directory)) {
+        for (String name : names) {
             try (IndexInput input = directory.openInput(name, IOContext.READONCE)) {
                 verifyChecksum(input);
                 byteCount += input.length();

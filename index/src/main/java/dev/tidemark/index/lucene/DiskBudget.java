@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  *
  * <ol>
  *   <li>Merges become smaller, and reclaim deleted documents sooner.
- *   <li>Generations that do not serve stop growing, and then discard their unfinished backfills ({@link DiskPressure}).
+ *   <li>Generations that do not serve stop growing, and are then deleted ({@link DiskPressure}).
  *   <li>The largest shards stop flushing, which leaves the rest to smaller ones.
  * </ol>
  *
@@ -23,39 +23,48 @@ final class DiskBudget {
     /** The space for serving generations alone is a tenth of the disk, and at most this. */
     private static final long MAX_RESERVE_BYTES = 1L << 30;
 
-    /** The share of the free space that merges may take. A backfill needs most of it for its own growth. */
+    /** The share of the free space that merges may take. */
     private static final double MERGE_SHARE = 0.75;
 
-    private static final double MERGE_SHARE_BESIDE_BACKFILL = 0.4;
+    /** The share for generations that do not serve, which need most of the space for their own growth. */
+    private static final double BACKGROUND_MERGE_SHARE = 0.4;
+
+    /** A smaller merge needs no reservation. */
+    static final long MIN_RESERVED_BYTES = 32 << 20;
 
     /** A merge of this size occupies a core for long, and its size in page cache. */
     static final long EXCLUSIVE_MERGE_BYTES = 512 << 20;
 
-    private static final long MIN_MERGE_LIMIT_BYTES = 256 << 20;
-
     private static final double MIN_DELETED_PERCENT = 5;
+
+    /** The space of one running merge. */
+    interface Reservation extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** Guarded by the budget. The bytes include what merges have written already, which errs on the safe side. */
+    private static final class RunningMerges {
+        long reservedBytes;
+        int exclusiveCount;
+    }
 
     private final int maxExclusiveCount;
     private final LongSupplier freeBytes;
     private final LongSupplier totalBytes;
-    private final BooleanSupplier backfilling;
+    private final RunningMerges servingMerges = new RunningMerges();
+    private final RunningMerges backgroundMerges = new RunningMerges();
 
-    /** Guarded by this. It includes what running merges have written already, which errs on the safe side. */
-    private long reservedBytes;
-
-    private int exclusiveCount;
-
-    /** One merge of 512 MB or more runs at a time for every four of {@code coreCount}. */
-    DiskBudget(int coreCount, LongSupplier freeBytes, LongSupplier totalBytes, BooleanSupplier backfilling) {
+    /** For every four of {@code coreCount}, serving generations run one merge of 512 MB or more, and so do the others. */
+    DiskBudget(int coreCount, LongSupplier freeBytes, LongSupplier totalBytes) {
         maxExclusiveCount = Math.max(1, coreCount / 4);
         this.freeBytes = freeBytes;
         this.totalBytes = totalBytes;
-        this.backfilling = backfilling;
     }
 
     /** Returns the size of a merge that can still start when half of the free space is gone. */
     long getMaxMergeBytes() {
-        return Math.max(MIN_MERGE_LIMIT_BYTES, (long) (freeBytes.getAsLong() * MERGE_SHARE_BESIDE_BACKFILL / 2));
+        return Math.max(MIN_RESERVED_BYTES, (long) (freeBytes.getAsLong() * BACKGROUND_MERGE_SHARE / 2));
     }
 
     /** Deleted documents may take no larger a share of a shard than is free of the disk. */
@@ -86,11 +95,12 @@ final class DiskBudget {
     }
 
     /**
-     * Waits until a merge of {@code byteCount} fits or is {@code aborted}. Either way {@link #releaseBytes} follows. A
-     * merge keeps its inputs until it ends, and shards of one size tend to merge at the same time.
+     * Waits until a merge of {@code byteCount} fits or is {@code aborted}. A merge keeps its inputs until it ends, and
+     * shards of one size tend to merge at the same time. {@code background} is true while its generation does not serve.
      */
-    synchronized void reserveBytes(long byteCount, BooleanSupplier aborted) throws IOException {
-        while (!aborted.getAsBoolean() && !canStartMerge(byteCount)) {
+    synchronized Reservation reserveBytes(long byteCount, BooleanSupplier background, BooleanSupplier aborted)
+            throws IOException {
+        while (!aborted.getAsBoolean() && !canStartMerge(byteCount, background.getAsBoolean())) {
             try {
                 wait(POLL_INTERVAL_MILLIS);
             } catch (InterruptedException _) {
@@ -98,22 +108,27 @@ final class DiskBudget {
                         "interrupted while a merge of " + byteCount + " bytes waited for disk space");
             }
         }
-        reservedBytes += byteCount;
-        exclusiveCount += byteCount >= EXCLUSIVE_MERGE_BYTES ? 1 : 0;
+        RunningMerges merges = background.getAsBoolean() ? backgroundMerges : servingMerges;
+        addMerges(merges, 1, byteCount);
+        return () -> addMerges(merges, -1, byteCount);
     }
 
-    synchronized void releaseBytes(long byteCount) {
-        reservedBytes -= byteCount;
-        exclusiveCount -= byteCount >= EXCLUSIVE_MERGE_BYTES ? 1 : 0;
+    private synchronized void addMerges(RunningMerges merges, int mergeCount, long byteCount) {
+        merges.reservedBytes += mergeCount * byteCount;
+        merges.exclusiveCount += byteCount >= EXCLUSIVE_MERGE_BYTES ? mergeCount : 0;
     }
 
     private long computeReserveBytes() {
         return Math.min(MAX_RESERVE_BYTES, totalBytes.getAsLong() / 10);
     }
 
-    private boolean canStartMerge(long byteCount) {
-        double share = backfilling.getAsBoolean() ? MERGE_SHARE_BESIDE_BACKFILL : MERGE_SHARE;
+    /** A serving merge never waits for a background one, which may be suspended for as long as searches queue. */
+    private boolean canStartMerge(long byteCount, boolean background) {
+        long free = freeBytes.getAsLong();
+        long requiredBytes = byteCount + (background ? backgroundMerges.reservedBytes : 0);
+        int exclusiveCount = (background ? backgroundMerges : servingMerges).exclusiveCount;
         return (byteCount < EXCLUSIVE_MERGE_BYTES || exclusiveCount < maxExclusiveCount)
-                && reservedBytes + byteCount <= freeBytes.getAsLong() * share;
+                && servingMerges.reservedBytes + requiredBytes <= free * MERGE_SHARE
+                && (!background || requiredBytes <= free * BACKGROUND_MERGE_SHARE);
     }
 }

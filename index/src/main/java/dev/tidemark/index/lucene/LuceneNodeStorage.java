@@ -86,8 +86,7 @@ public final class LuceneNodeStorage implements NodeStorage {
         diskBudget = new DiskBudget(
                 Runtime.getRuntime().availableProcessors(),
                 () -> path.toFile().getUsableSpace(),
-                () -> path.toFile().getTotalSpace(),
-                () -> backfillCount.get() > 0);
+                () -> path.toFile().getTotalSpace());
     }
 
     @Override

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -70,6 +71,9 @@ final class LuceneShardStorage implements ShardStorage {
 
     /** For each commit that this process wrote, the key of the snapshot that it was written from. */
     private final Map<Long, Object> committedSnapshots = new ConcurrentHashMap<>();
+
+    /** For each import, the files that it shares with an earlier commit, which has verified and synced them. */
+    private final Map<Long, Set<String>> reusedFileNames = new ConcurrentHashMap<>();
 
     LuceneShardStorage(LuceneNodeStorage node, ShardId shard, Layout layout, Path path, Consumer<Throwable> onFailure) {
         this.node = node;
@@ -173,7 +177,7 @@ final class LuceneShardStorage implements ShardStorage {
     @Override
     public long verifyCommit(long commitId) throws IOException {
         try (Directory directory = openCommitDirectory(commitId)) {
-            return CommitFiles.verifyFiles(directory);
+            return CommitFiles.verifyFiles(directory, CommitFiles.listFiles(directory));
         }
     }
 
@@ -187,6 +191,7 @@ final class LuceneShardStorage implements ShardStorage {
     @Override
     public void deleteCommit(long commitId) throws IOException {
         committedSnapshots.remove(commitId);
+        reusedFileNames.remove(commitId);
         // A power loss may undo part of this, but loadCommits discards a commit that lacks a file.
         Files.deleteIfExists(getCommitPath(commitId).resolve(STATE_FILE_NAME));
         IOUtils.rm(getCommitPath(commitId));
@@ -228,6 +233,16 @@ final class LuceneShardStorage implements ShardStorage {
     }
 
     @Override
+    public List<CommitFile> reuseFiles(long commitId, long baseCommitId) throws IOException {
+        List<CommitFile> files = listFiles(baseCommitId);
+        Set<String> names = ConcurrentHashMap.newKeySet();
+        files.forEach(file -> names.add(file.name()));
+        CommitFiles.linkFiles(names, getCommitPath(baseCommitId), getCommitPath(commitId));
+        reusedFileNames.put(commitId, names);
+        return files;
+    }
+
+    @Override
     public void importFile(long commitId, String name, long offset, byte[] bytes) throws IOException {
         Path file = resolveFile(commitId, name);
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
@@ -245,14 +260,17 @@ final class LuceneShardStorage implements ShardStorage {
 
     @Override
     public void deleteImportedFile(long commitId, String name) throws IOException {
+        Optional.ofNullable(reusedFileNames.get(commitId)).ifPresent(names -> names.remove(name));
         Files.deleteIfExists(resolveFile(commitId, name));
     }
 
     @Override
     public Commit finishImport(long commitId, ShardState state) throws IOException {
         try (Directory directory = openCommitDirectory(commitId)) {
-            CommitFiles.verifyFiles(directory);
-            directory.sync(List.of(directory.listAll()));
+            List<String> names = new ArrayList<>(CommitFiles.listFiles(directory));
+            Optional.ofNullable(reusedFileNames.remove(commitId)).ifPresent(names::removeAll);
+            CommitFiles.verifyFiles(directory, names);
+            directory.sync(names);
             directory.syncMetaData();
         }
         getStateFile(commitId).writeValue(state);

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.runtime.TaskRunner;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.runtime.WorkClass;
 import dev.tidemark.index.store.ShardWriter;
@@ -25,6 +26,7 @@ import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.StandardDirectoryReader;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
@@ -98,15 +100,7 @@ final class LuceneWriter implements ShardWriter {
         directory = new ScratchDirectory(node.openDirectory(path));
         mergePolicy = new ShardMergePolicy(node.getDiskBudget(), node.getMappingBudget()::requiresCompoundFiles);
         IndexWriterConfig config = WriterConfigs.createConfig(
-                schema,
-                mergePolicy,
-                node.getDiskBudget(),
-                (workClass, merge) -> {
-                    runTask(workClass, merge);
-                    finishedMergeCount.incrementAndGet();
-                },
-                segment -> warmSegments(List.of(segment)),
-                failure -> {
+                schema, mergePolicy, this::runMerge, segment -> warmSegments(List.of(segment)), failure -> {
                     if (!destroyed.get()) {
                         onFailure.accept(failure);
                     }
@@ -219,9 +213,25 @@ final class LuceneWriter implements ShardWriter {
         }
     }
 
+    private void runMerge(MergePolicy.OneMerge merge, TaskScope.Action action) throws IOException {
+        long byteCount = merge.estimatedMergeBytes;
+        TaskRunner runner = node.getTaskRunner();
+        try (DiskBudget.Reservation _ = byteCount < DiskBudget.MIN_RESERVED_BYTES
+                ? () -> {}
+                : node.getDiskBudget().reserveBytes(byteCount, () -> runner.isBackground(shard), merge::isAborted)) {
+            if (byteCount >= DiskBudget.EXCLUSIVE_MERGE_BYTES) {
+                runner.runLargeMerge(shard, action);
+            } else {
+                // If these merges yielded, segments would accumulate and make the searches still more costly.
+                runTask(action);
+            }
+        }
+        finishedMergeCount.incrementAndGet();
+    }
+
     /** The flushes and merges of a backfill have its priority. */
-    private void runTask(WorkClass liveClass, TaskScope.Action action) throws IOException {
-        node.getTaskRunner().runTask(shard, backfilling ? WorkClass.MAINTENANCE : liveClass, action);
+    private void runTask(TaskScope.Action action) throws IOException {
+        node.getTaskRunner().runTask(shard, backfilling ? WorkClass.MAINTENANCE : WorkClass.APPLY, action);
     }
 
     private void warmSegments(List<LeafReader> segments) {
@@ -239,7 +249,7 @@ final class LuceneWriter implements ShardWriter {
                     this::openReader,
                     flush -> {
                         node.getDiskBudget().checkFlush(segmentBytes);
-                        runTask(WorkClass.APPLY, flush);
+                        runTask(flush);
                     },
                     this::warmSegments,
                     this::reportUnindexed);

@@ -2,7 +2,6 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.runtime.TaskScope;
-import dev.tidemark.index.runtime.WorkClass;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,14 +16,12 @@ import org.apache.lucene.store.Directory;
 
 /** The Lucene settings of a shard's writer. See journal/shard-apply.md. */
 final class WriterConfigs {
-    private static final long LARGE_MERGE_BYTES = 32 << 20;
-
     /** Lucene stalls the flushes of a shard that has this many merges, running or waiting for disk space. */
     private static final int MAX_MERGE_COUNT = 16 + Runtime.getRuntime().availableProcessors() / 2;
 
-    /** Runs a merge on the calling thread, as work of a class. */
+    /** Runs a merge on the calling thread, once it has disk space or is aborted. */
     interface MergeRunner {
-        void runMerge(WorkClass workClass, TaskScope.Action merge) throws IOException;
+        void runMerge(MergePolicy.OneMerge merge, TaskScope.Action action) throws IOException;
     }
 
     private WriterConfigs() {}
@@ -32,7 +29,6 @@ final class WriterConfigs {
     static IndexWriterConfig createConfig(
             Schema schema,
             MergePolicy mergePolicy,
-            DiskBudget diskBudget,
             MergeRunner mergeRunner,
             IndexWriter.IndexReaderWarmer mergeWarmer,
             Consumer<Throwable> onMergeFailure) {
@@ -40,7 +36,7 @@ final class WriterConfigs {
                 .setCodec(new MergeCodec(schema.compressesSources() ? new CompressedSourceFormat() : null))
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(mergePolicy)
-                .setMergeScheduler(new BackgroundMergeScheduler(diskBudget, mergeRunner, onMergeFailure))
+                .setMergeScheduler(new BackgroundMergeScheduler(mergeRunner, onMergeFailure))
                 // With a warmer, the merge thread opens the new segment, and the next refresh need not read its files.
                 .setMergedSegmentWarmer(mergeWarmer)
                 .setMaxFullFlushMergeWaitMillis(0)
@@ -62,19 +58,13 @@ final class WriterConfigs {
         }
     }
 
-    /**
-     * Runs merges in their work class and within the free disk space, and reports a failed merge instead of throwing
-     * on its thread.
-     */
+    /** Runs merges through a {@link MergeRunner}, and reports a failed merge instead of throwing on its thread. */
     private static final class BackgroundMergeScheduler extends ConcurrentMergeScheduler {
         private final Consumer<Throwable> onFailure;
-
-        private final DiskBudget space;
         private final MergeRunner runner;
 
-        BackgroundMergeScheduler(DiskBudget space, MergeRunner runner, Consumer<Throwable> onFailure) {
+        BackgroundMergeScheduler(MergeRunner runner, Consumer<Throwable> onFailure) {
             this.runner = runner;
-            this.space = space;
             this.onFailure = onFailure;
             // With fewer threads, Lucene would pause the largest merge, for whose disk space the others may be waiting.
             setMaxMergesAndThreads(MAX_MERGE_COUNT, MAX_MERGE_COUNT);
@@ -97,20 +87,7 @@ final class WriterConfigs {
 
         @Override
         protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
-            long byteCount = merge.estimatedMergeBytes;
-            if (byteCount < LARGE_MERGE_BYTES) {
-                runner.runMerge(WorkClass.APPLY, () -> super.doMerge(source, merge));
-                return;
-            }
-
-            space.reserveBytes(byteCount, merge::isAborted);
-            try {
-                // If the smaller merges yielded, segments would accumulate and make the searches still more costly.
-                boolean yields = byteCount >= DiskBudget.EXCLUSIVE_MERGE_BYTES;
-                runner.runMerge(yields ? WorkClass.MAINTENANCE : WorkClass.APPLY, () -> super.doMerge(source, merge));
-            } finally {
-                space.releaseBytes(byteCount);
-            }
+            runner.runMerge(merge, () -> super.doMerge(source, merge));
         }
 
         @Override

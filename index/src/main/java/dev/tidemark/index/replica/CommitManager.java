@@ -106,6 +106,10 @@ final class CommitManager {
         return List.copyOf(commits);
     }
 
+    Optional<Commit> findNewestCommit() {
+        return commits.reversed().stream().findFirst();
+    }
+
     Optional<Commit> findExactCommit(long maximumSeqNo) {
         return commits.reversed().stream()
                 .filter(commit -> commit.state().isExact() && commit.getSeqNo() <= maximumSeqNo)

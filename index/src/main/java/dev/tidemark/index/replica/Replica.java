@@ -115,16 +115,27 @@ final class Replica {
         return commitManager;
     }
 
-    boolean hasOnlyUnfinishedBackfill() {
+    /** Returns whether no cutover and no read point can depend on this replica. */
+    boolean hasNeverBeenExact() {
         return feed.isRestoring()
-                && feed.getDocumentsDone() > 0
                 && uncommittedExactSeqNos.isEmpty()
                 && commitManager.findExactCommit(Long.MAX_VALUE).isEmpty();
+    }
+
+    String describePhase() {
+        return feed.describePhase();
     }
 
     /** Returns whether it has reached the read point since it was opened. */
     boolean hasCaughtUp() {
         return caughtUp;
+    }
+
+    boolean hasReachedSeqNo(long seqNo) {
+        return heldTicks
+                .findNewest(Long.MAX_VALUE)
+                .filter(held -> held.getSeqNo() >= seqNo)
+                .isPresent();
     }
 
     boolean isRestoring() {
@@ -169,11 +180,7 @@ final class Replica {
             commitManager.maybeScrub(false);
             feed.update(budget, host.getPointHistory().isUnchangedFor(POINT_REPLAY_DELAY));
             maybeReplayPoint(region);
-            if (!caughtUp
-                    && heldTicks
-                            .findNewest(Long.MAX_VALUE)
-                            .filter(held -> held.getSeqNo() >= pointSeqNo)
-                            .isPresent()) {
+            if (!caughtUp && hasReachedSeqNo(pointSeqNo)) {
                 caughtUp = true;
                 LOG.info(
                         "Shard {} has reached the read point, {} ms after it was opened",

@@ -14,8 +14,10 @@ import dev.tidemark.transport.LivenessTimeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -43,6 +45,11 @@ public final class ReplicaManager {
     /** Bounds the delay of a rebuild by a serving replica that does not catch up. */
     private static final Duration MAX_REBUILD_DEFERRAL = Duration.ofSeconds(60);
 
+    /** Home may cut over on a report that is 2 s old, and its catalog may take 3 s to arrive. */
+    private static final Duration EVICTION_DELAY = Duration.ofSeconds(5);
+
+    private static final Duration PROGRESS_LOG_INTERVAL = Duration.ofSeconds(30);
+
     /** A reference to a replica's snapshot at one tick. */
     public record AcquiredTick(Layout layout, HeldTick held) {}
 
@@ -58,7 +65,7 @@ public final class ReplicaManager {
         /** The first catalog that this process saw without a use for the shard. */
         long obsoleteCatalogSeqNo = Long.MAX_VALUE;
 
-        /** When the obsolete replica was closed and removed from the node's reports, or null. */
+        /** When the obsolete or evicted replica was closed and removed from the node's reports, or null. */
         @Nullable
         Long withdrawnNanos;
 
@@ -83,6 +90,10 @@ public final class ReplicaManager {
             .thenComparingInt(ShardId::generation)
             .thenComparingInt(ShardId::shardNumber));
     private final Map<ShardId, Replica> openReplicas = new ConcurrentHashMap<>();
+
+    /** The shards that do not serve and stay closed, without files, until the disk has space again. */
+    private final Set<ShardId> evictedShards = new HashSet<>();
+
     private @Nullable RegionSnapshot region;
     private DiskPressure diskPressure = DiskPressure.NONE;
 
@@ -114,6 +125,7 @@ public final class ReplicaManager {
         });
         constructed.complete(null);
         loop.schedulePeriodically(UPDATE_INTERVAL, this::updateReplicas);
+        loop.schedulePeriodically(PROGRESS_LOG_INTERVAL, this::logProgress);
     }
 
     /** Returns a new reference to the snapshot of {@code shard} at exactly {@code seqNo}, if this node holds it. */
@@ -210,6 +222,8 @@ public final class ReplicaManager {
                 slots.keySet().stream().filter(current::isBackground).collect(Collectors.toSet());
         services.scheduler().setBackgroundShards(backgroundShards);
         RestoreBudget budget = new RestoreBudget(openReplicas.values(), backfillWindowSize, updateDiskPressure());
+        evictedShards.removeIf(
+                shard -> diskPressure == DiskPressure.NONE || current.isServed(shard) || !placedShards.contains(shard));
         List<Map.Entry<ShardId, Slot>> entries = new ArrayList<>(slots.entrySet());
         // The serving generations take from the budget first.
         entries.sort(Comparator.comparing(entry -> backgroundShards.contains(entry.getKey())));
@@ -218,6 +232,10 @@ public final class ReplicaManager {
             Slot slot = entry.getValue();
             if (slot.discarded != null) {
                 deleteShard(shard, slot);
+            } else if (evictedShards.contains(shard)) {
+                if (isWithdrawnFor(slot, EVICTION_DELAY, current.getView())) {
+                    slot.discarded = new CompletableFuture<>();
+                }
             } else if (placedShards.contains(shard) || current.awaitsNewHolders(shard, reportsPointSeqNo)) {
                 slot.neededNanos = now;
                 slot.withdrawnNanos = null;
@@ -228,28 +246,53 @@ public final class ReplicaManager {
             }
             findReplica(shard).ifPresent(replica -> replica.update(budget));
         }
-        if (diskPressure == DiskPressure.CRITICAL && slots.values().stream().allMatch(slot -> slot.discarded == null)) {
-            discardOneBackfill(current);
+        if (diskPressure == DiskPressure.CRITICAL
+                && evictedShards.stream()
+                        .map(slots::get)
+                        .allMatch(slot -> slot == null || slot.withdrawnNanos == null)) {
+            // A shard that a peer has built is the cheapest to restore, and after it an unfinished one.
+            placedShards.stream()
+                    .filter(shard -> !current.isServed(shard) && !evictedShards.contains(shard))
+                    .max(Comparator.comparing((ShardId shard) -> new RecoveryPlanner(current, shard).hasFollowingPeer())
+                            .thenComparing(this::hasNeverBeenExact))
+                    .ifPresent(this::evictShard);
         }
     }
 
-    /**
-     * No read point can need a replica that has never been exact, and its backfill starts again when there is space.
-     */
-    private void discardOneBackfill(RegionSnapshot current) {
-        for (Map.Entry<ShardId, Slot> entry : slots.entrySet()) {
-            ShardId shard = entry.getKey();
-            if (!current.isServed(shard)
-                    && findReplica(shard)
-                            .filter(Replica::hasOnlyUnfinishedBackfill)
-                            .isPresent()) {
-                LOG.error(
-                        "Shard {} discards its unfinished backfill, because the disk is almost full. The rebuild needs more space on this node",
-                        shard);
-                entry.getValue().discarded = new CompletableFuture<>();
-                deleteShard(shard, entry.getValue());
-                return;
-            }
+    /** Withdraws the replica. If a cutover may be under way for it, its files stay for {@link #EVICTION_DELAY}. */
+    private void evictShard(ShardId shard) {
+        LOG.error(
+                "Shard {} does not serve and is deleted, because the disk is almost full. Its generation needs more space on this node",
+                shard);
+        Slot slot = Objects.requireNonNull(slots.get(shard));
+        evictedShards.add(shard);
+        if (slot.discarded == null && hasNeverBeenExact(shard)) {
+            slot.discarded = new CompletableFuture<>();
+        }
+        withdrawReplica(shard, slot);
+    }
+
+    private boolean hasNeverBeenExact(ShardId shard) {
+        return findReplica(shard).filter(Replica::hasNeverBeenExact).isPresent();
+    }
+
+    private void withdrawReplica(ShardId shard, Slot slot) {
+        slot.withdrawnNanos = loop.getNanoTime();
+        closeReplica(shard, slot);
+        link.removeReplica(shard);
+    }
+
+    private boolean isWithdrawnFor(Slot slot, Duration delay, RegionLink.View view) {
+        return slot.withdrawnNanos != null
+                && view.confirmedNanos() - slot.withdrawnNanos > loop.scaleTimeout(delay.toNanos());
+    }
+
+    /** Logs the phase of each replica that lacks the recent read points. */
+    private void logProgress() {
+        for (ShardId shard : slots.keySet()) {
+            findReplica(shard)
+                    .filter(replica -> !replica.hasReachedSeqNo(pointHistory.getRecentSeqNo()))
+                    .ifPresent(replica -> LOG.info("Shard {} {}", shard, replica.describePhase()));
         }
     }
 
@@ -274,15 +317,12 @@ public final class ReplicaManager {
         slot.obsoleteCatalogSeqNo =
                 Math.min(slot.obsoleteCatalogSeqNo, view.latestCatalog().seqNo());
         if (slot.withdrawnNanos == null) {
-            slot.withdrawnNanos = loop.getNanoTime();
-            closeReplica(shard, slot);
-            link.removeReplica(shard);
+            withdrawReplica(shard, slot);
         }
         // The view's point may be older than the region's, which may read the shard under a catalog between the view's
         // two.
         if (view.pointCatalog().seqNo() >= slot.obsoleteCatalogSeqNo
-                && view.confirmedNanos() - slot.withdrawnNanos
-                        > loop.scaleTimeout(LivenessTimeouts.REPLICA_DELETION_DELAY.toNanos())) {
+                && isWithdrawnFor(slot, LivenessTimeouts.REPLICA_DELETION_DELAY, view)) {
             deleteShard(shard, slot);
         }
     }
@@ -303,9 +343,7 @@ public final class ReplicaManager {
      */
     private boolean awaitsServingReplicas(ShardId shard) {
         RegionSnapshot current = findRegion().orElseThrow();
-        // Only an open replica can be discarded, which a serving one may need on a full disk.
-        return diskPressure == DiskPressure.NONE
-                && !current.isServed(shard)
+        return !current.isServed(shard)
                 && slots.keySet().stream()
                         .anyMatch(other -> other.indexId() == shard.indexId()
                                 && current.isReadAtPoint(other)

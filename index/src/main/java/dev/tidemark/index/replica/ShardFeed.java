@@ -8,6 +8,7 @@ import dev.tidemark.index.apply.StreamPosition;
 import dev.tidemark.index.backfill.Backfill;
 import dev.tidemark.index.copy.CommitCopy;
 import dev.tidemark.index.runtime.TaskScope;
+import dev.tidemark.index.store.BackfillProgress;
 import dev.tidemark.index.store.Commit;
 import dev.tidemark.index.store.DiskPressure;
 import dev.tidemark.index.store.ShardStorage;
@@ -15,6 +16,7 @@ import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,9 +31,9 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * Opening   -> Streaming   from a commit, from the beginning of generation 1, or with a new backfill
  * Streaming -> Waiting     at a gap, or when a backfill yields to a peer (through Opening, while the applier stops)
- * Waiting   -> Opening     this replica runs the backfill
+ * Waiting   -> Opening     this replica runs the backfill, or continues from the commit that it has prefetched
  * Waiting   -> Copying   a peer is exact, or runs the backfill
- * Copying   -> Opening, or back to Waiting
+ * Copying   -> Opening, or back to Waiting after a failure and after each prefetched commit
  * </pre>
  */
 final class ShardFeed implements ShardApplier.Owner {
@@ -65,6 +67,8 @@ final class ShardFeed implements ShardApplier.Owner {
     private final Consumer<HeldTick> onBackfillResult;
 
     private Phase phase = new Opening();
+
+    /** Null before the first one is opened, and once a prefetched commit has superseded it. */
     private @Nullable ShardWriter writer;
 
     /** Describes the writer, or the commit that is being opened, while no applier runs. */
@@ -78,9 +82,12 @@ final class ShardFeed implements ShardApplier.Owner {
 
     /**
      * A copy source must have reached this position. A backfill that stops does not raise it, which would disqualify
-     * the peer that the backfill has stopped for.
+     * the peer that the backfill has stopped for. In a generation that does not serve, only a gap sets it.
      */
     private long minimumSourceSeqNo;
+
+    /** The source of the latest copy, with which the newest commit shares the most files. */
+    private @Nullable String lastPeerNode;
 
     private long nextCopyNanos;
     private long copyStartNanos;
@@ -112,11 +119,11 @@ final class ShardFeed implements ShardApplier.Owner {
         List<Commit> commits = commitManager.listCommits();
         RegionSnapshot region = regionSupplier.get();
         long beginSeqNo = factory.generation().beginSeqNo();
-        resumeSeqNo = region.getLatestSeqNo();
-        minimumSourceSeqNo = resumeSeqNo;
+        resumeSeqNo = Math.max(
+                region.getLatestSeqNo(),
+                commits.isEmpty() ? 0 : commits.getLast().getSeqNo());
+        minimumSourceSeqNo = region.isServed(shard) ? resumeSeqNo : 0;
         if (!commits.isEmpty()) {
-            resumeSeqNo = Math.max(resumeSeqNo, commits.getLast().getSeqNo());
-            minimumSourceSeqNo = resumeSeqNo;
             openCommit(commits.getLast());
         } else if (shard.generation() == 1 && !new RecoveryPlanner(region, shard).isCopyFasterThanReplay(beginSeqNo)) {
             openWriter(null, factory.getInitialPosition());
@@ -137,7 +144,10 @@ final class ShardFeed implements ShardApplier.Owner {
             copy.setPaused(paused);
         }
         if (paused) {
-            pauseRestore(budget.getDiskPressure());
+            // A backfill keeps what it has copied, and continues as after a gap.
+            if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
+                suspendApplier(applier, 0);
+            }
         } else if (phase instanceof Waiting(long sinceNanos)) {
             planRestore(region, sinceNanos, budget);
         } else if (phase instanceof Copying(CommitCopy copy)) {
@@ -184,11 +194,33 @@ final class ShardFeed implements ShardApplier.Owner {
                 phase instanceof Streaming(ShardApplier applier) ? applier.getPosition() : idlePosition);
     }
 
+    /** A replica that lacks only the changes in a gap counts at least one, so that an empty peer yields to it. */
     long getDocumentsDone() {
-        return findPosition()
-                .map(StreamPosition::backfill)
-                .map(progress -> progress.documentsDone())
+        return findPrefetchedCommit()
+                .map(commit -> StreamPosition.ofState(commit.state()))
+                .or(this::findPosition)
+                .map(position -> Objects.requireNonNullElse(position.backfill(), BackfillProgress.COMPLETE))
+                .map(progress -> Math.max(progress.documentsDone(), progress.needsTombstones() ? 1 : 0))
                 .orElse(0L);
+    }
+
+    /** Returns a phrase for the log, which follows the name of the shard. */
+    String describePhase() {
+        return switch (phase) {
+            case Opening _ -> "opens its writer";
+            case Waiting _ -> "waits for a peer or for disk space";
+            case Copying(CommitCopy copy) -> copy.describeProgress();
+            case Streaming(ShardApplier applier) ->
+                (applier.getBackfill() == null
+                                ? "follows the stream"
+                                : "has backfilled " + getDocumentsDone() + " documents")
+                        + ", "
+                        + Math.max(
+                                0,
+                                regionSupplier.get().getLatestSeqNo()
+                                        - applier.getPosition().seqNo())
+                        + " positions behind";
+        };
     }
 
     @Nullable
@@ -250,18 +282,6 @@ final class ShardFeed implements ShardApplier.Owner {
         }
     }
 
-    /**
-     * Stops the growth of a replica that is not exact. A backfill keeps what it has copied, and continues as after a
-     * gap.
-     */
-    private void pauseRestore(DiskPressure pressure) {
-        if (phase instanceof Copying(CommitCopy copy) && pressure == DiskPressure.CRITICAL) {
-            copy.cancelCopy();
-        } else if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
-            suspendApplier(applier, 0);
-        }
-    }
-
     private void suspendApplier(ShardApplier applier, long gapEndSeqNo) {
         restoring = true;
         // A subscription that began before a record in the writer could end exact at a tick before that record.
@@ -286,19 +306,35 @@ final class ShardFeed implements ShardApplier.Owner {
         if (!sources.isEmpty()) {
             boolean prefetching = region.isBuildingOtherShards(shard);
             if (now - nextCopyNanos >= 0 && (prefetching || budget.tryBeginCopy(shard))) {
-                startCopy(sources.get(context.random().nextInt(sources.size())), prefetching);
+                int index = sources.indexOf(lastPeerNode);
+                startCopy(sources.get(index >= 0 ? index : context.random().nextInt(sources.size())), prefetching);
             }
             return;
         }
-        boolean awaitsPeerReplay =
-                planner.hasFollowingPeer() && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos();
-        if (!awaitsPeerReplay
-                && region.getLatestSeqNo() >= resumeSeqNo
-                && planner.isBackfillRunner(getDocumentsDone())) {
+        Commit prefetched = findPrefetchedCommit().orElse(null);
+        boolean peerMayReturn = lastPeerNode != null && !region.isLive(lastPeerNode) && !region.isServed(shard);
+        boolean awaitsPeer = (planner.hasFollowingPeer() || peerMayReturn)
+                && now - waitingSinceNanos < PEER_REPLAY_TIMEOUT.toNanos();
+        boolean runsBackfill = region.getLatestSeqNo() >= resumeSeqNo && planner.isBackfillRunner(getDocumentsDone());
+        if (!awaitsPeer && prefetched != null && (runsBackfill || isReplayable(prefetched))) {
+            LOG.info(
+                    "Shard {} continues from the commit at seqNo {} that it has prefetched",
+                    shard,
+                    prefetched.getSeqNo());
+            openCopiedCommit(prefetched);
+        } else if (!awaitsPeer && runsBackfill) {
             startBackfill();
         } else if (now - nextCopyNanos >= 0) {
             findPrefetchSource(planner).ifPresent(peer -> startCopy(peer, true));
         }
+    }
+
+    private Optional<Commit> findPrefetchedCommit() {
+        return writer == null ? commitManager.findNewestCommit() : Optional.empty();
+    }
+
+    private boolean isReplayable(Commit commit) {
+        return commit.state().isExact() && commit.getSeqNo() >= minimumSourceSeqNo;
     }
 
     private void reviseCopy(RegionSnapshot region, CommitCopy copy) {
@@ -309,6 +345,7 @@ final class ShardFeed implements ShardApplier.Owner {
                 peerExact || (sources.isEmpty() && findPrefetchSource(planner).equals(Optional.of(copy.getPeerNode())));
         if (peerUsable) {
             peerUsableNanos = context.loop().getNanoTime();
+            copyStartNanos = copy.hasStartedTransfer() ? copyStartNanos : peerUsableNanos;
         }
         if (!copy.isPrefetching()) {
             return;
@@ -321,7 +358,7 @@ final class ShardFeed implements ShardApplier.Owner {
         }
     }
 
-    /** The timeout is the age of the copy, which approximates the time that a new backfill needs for the same files. */
+    /** The timeout is the duration of the transfer that cancelling the copy would discard. */
     private boolean hasPeerTimedOut() {
         long timeoutNanos = Math.min(peerUsableNanos - copyStartNanos, MAX_PREFETCH_PEER_TIMEOUT.toNanos());
         return context.loop().getNanoTime() - peerUsableNanos >= timeoutNanos;
@@ -358,23 +395,36 @@ final class ShardFeed implements ShardApplier.Owner {
                 factory.getExecutors().disk(),
                 services.metrics(),
                 () -> regionSupplier.get().isServed(shard));
-        phase = new Copying(new CommitCopy(environment, scope, shard, storage, peerNode, prefetching, copied -> {
-            nextCopyNanos = context.loop().getNanoTime() + COPY_RETRY_DELAY.toNanos();
-            copied.ifPresentOrElse(this::openCopiedCommit, this::enterWaiting);
-        }));
+        CommitCopy copy = new CommitCopy(environment, scope, shard, storage, peerNode, prefetching, this::finishCopy);
+        phase = new Copying(copy);
+        lastPeerNode = peerNode;
+        Commit base = commitManager.findNewestCommit().orElse(null);
+        commitManager.submitTask(() -> CommitCopy.Target.createTarget(storage, base), copy::startCopy);
     }
 
-    private void openCopiedCommit(Commit commit) {
-        commitManager.addRestoredCommit(commit);
-        if (writer != null) {
+    private void finishCopy(Optional<Commit> copied) {
+        nextCopyNanos = context.loop().getNanoTime() + COPY_RETRY_DELAY.toNanos();
+        copied.ifPresent(commitManager::addRestoredCommit);
+        if (copied.isPresent() && writer != null) {
             scope.releaseResource(factory.getExecutors().disk(), writer);
             writer = null;
         }
+        copied.filter(_ -> isCopying()).ifPresentOrElse(this::openCopiedCommit, this::enterWaiting);
+    }
+
+    /** Verifying the commit also reads the files of earlier prefetches into the page cache. */
+    private void openCopiedCommit(Commit commit) {
         phase = new Opening();
         idlePosition = StreamPosition.ofState(commit.state());
-        commitManager.submitTask(() -> new HeldTick(commit.state(), storage.openSnapshot(commit)), held -> {
-            openCommit(commit);
-            onSnapshot.accept(held);
+        commitManager.submitTask(() -> storage.verifyCommit(commit.id()), _ -> {
+            if (!commit.state().isExact()) {
+                openCommit(commit);
+                return;
+            }
+            commitManager.submitTask(() -> new HeldTick(commit.state(), storage.openSnapshot(commit)), held -> {
+                openCommit(commit);
+                onSnapshot.accept(held);
+            });
         });
     }
 

@@ -3,11 +3,13 @@ package dev.tidemark.index.runtime;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.EventLoop;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
@@ -24,9 +26,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Divides the cores of an index node among the {@link WorkClass}es (I7). It is cooperative: long loops call {@link
@@ -51,15 +54,25 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     /** A replica that catches up runs steps of seconds. The other replicas must not wait for its thread. */
     private static final int APPLY_THREADS_PER_CORE = 4;
 
+    /** Reading a thread's CPU time is a system call, which at every quantum took 0.8% of a busy node's CPU. */
+    private static final int QUANTA_PER_CPU_SAMPLE = 16;
+
+    private static final Duration LOG_INTERVAL = Duration.ofSeconds(30);
+    private static final Logger LOG = LoggerFactory.getLogger(CpuScheduler.class);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final ThreadLocal<@Nullable RunningTask> CURRENT_TASK = new ThreadLocal<>();
 
+    private enum TaskKind {
+        LIVE_STEP,
+        LARGE_MERGE,
+        OTHER
+    }
+
     private final int coreCount;
-    private final IntSupplier spareCpuCount;
     private final ReadQueue readQueue;
     private final Map<WorkClass, Counter> cpuCounters = new EnumMap<>(WorkClass.class);
 
-    /** In the order of priority within a class: newest first, and then the large merges and the flushes of backfills. */
+    /** In the order of priority within a class: newest first, and then the large merges. */
     private final Deque<RunningTask> runningTasks = new ConcurrentLinkedDeque<>();
 
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
@@ -70,14 +83,11 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
 
     private volatile Set<ShardId> backgroundShards = Set.of();
 
-    /** {@code spareCpuCount} is as {@link KernelStatistics#openSpareCpuCount}. */
-    public CpuScheduler(
-            EventLoop loop,
-            int coreCount,
-            IntSupplier spareCpuCount,
-            ReadQueue.Limits readLimits,
-            MeterRegistry metrics) {
-        this.spareCpuCount = spareCpuCount;
+    // Confined to the loop.
+    private double loggedCpuSeconds;
+    private double loggedSuspendedSeconds;
+
+    public CpuScheduler(EventLoop loop, int coreCount, ReadQueue.Limits readLimits, MeterRegistry metrics) {
         this.coreCount = coreCount;
         for (WorkClass workClass : WorkClass.values()) {
             cpuCounters.put(
@@ -100,11 +110,15 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         readQueue = new ReadQueue(
                 loop,
                 readLimits,
-                createExecutor(() -> WorkClass.SEARCH, searchPool, searchPool),
+                createExecutor(TaskKind.OTHER, () -> WorkClass.SEARCH, searchPool, searchPool),
                 this::countApplyTasks,
                 metrics.timer("tidemark.search.queue.delay"));
         Gauge.builder("tidemark.search.queue.size", readQueue, ReadQueue::getQueueSize)
                 .register(metrics);
+        FunctionCounter.builder("tidemark.index.background.suspended", readQueue, ReadQueue::getDelayedSeconds)
+                .baseUnit("seconds")
+                .register(metrics);
+        loop.schedulePeriodically(LOG_INTERVAL, this::logBackgroundShare);
     }
 
     /**
@@ -124,22 +138,33 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
 
     /** Returns the executor for file operations that belong to no shard. */
     public Executor getStorageExecutor() {
-        return createExecutor(() -> WorkClass.STORAGE, servingPools.disk(), servingPools.disk());
+        return createExecutor(TaskKind.OTHER, () -> WorkClass.STORAGE, servingPools.disk(), servingPools.disk());
     }
 
     @Override
     public IndexExecutors getExecutors(ShardId shard) {
         return new IndexExecutors(
-                createExecutor(() -> classifyWork(shard, WorkClass.APPLY), servingPools.live(), backgroundPools.live()),
                 createExecutor(
-                        () -> classifyWork(shard, WorkClass.MAINTENANCE), servingPools.bulk(), backgroundPools.bulk()),
+                        TaskKind.LIVE_STEP,
+                        () -> classifyWork(shard, WorkClass.APPLY),
+                        servingPools.live(),
+                        backgroundPools.live()),
                 createExecutor(
-                        () -> classifyWork(shard, WorkClass.STORAGE), servingPools.disk(), backgroundPools.disk()));
+                        TaskKind.OTHER,
+                        () -> classifyWork(shard, WorkClass.MAINTENANCE),
+                        servingPools.bulk(),
+                        backgroundPools.bulk()),
+                createExecutor(
+                        TaskKind.OTHER,
+                        () -> classifyWork(shard, WorkClass.STORAGE),
+                        servingPools.disk(),
+                        backgroundPools.disk()));
     }
 
     @Override
     public Executor getScanExecutor() {
-        return createExecutor(() -> WorkClass.BACKGROUND, backgroundPools.bulk(), backgroundPools.bulk());
+        return createExecutor(
+                TaskKind.OTHER, () -> WorkClass.BACKGROUND, backgroundPools.bulk(), backgroundPools.bulk());
     }
 
     @Override
@@ -149,9 +174,21 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
 
     @Override
     public void runTask(ShardId shard, WorkClass servingClass, TaskScope.Action action) throws IOException {
-        try (RunningTask _ = startTask(() -> classifyWork(shard, servingClass), servingClass.isYielding())) {
+        try (RunningTask _ = startTask(TaskKind.OTHER, () -> classifyWork(shard, servingClass))) {
             action.run();
         }
+    }
+
+    @Override
+    public void runLargeMerge(ShardId shard, TaskScope.Action action) throws IOException {
+        try (RunningTask _ = startTask(TaskKind.LARGE_MERGE, () -> classifyWork(shard, WorkClass.MAINTENANCE))) {
+            action.run();
+        }
+    }
+
+    @Override
+    public boolean isBackground(ShardId shard) {
+        return backgroundShards.contains(shard);
     }
 
     /** Lets the submitted tasks finish, and discards later ones. */
@@ -161,16 +198,17 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     }
 
     private WorkClass classifyWork(ShardId shard, WorkClass servingClass) {
-        return backgroundShards.contains(shard) ? WorkClass.BACKGROUND : servingClass;
+        return isBackground(shard) ? WorkClass.BACKGROUND : servingClass;
     }
 
-    private Executor createExecutor(Supplier<WorkClass> classifier, Executor servingPool, Executor backgroundPool) {
+    private Executor createExecutor(
+            TaskKind kind, Supplier<WorkClass> classifier, Executor servingPool, Executor backgroundPool) {
         return action -> {
             WorkClass workClass = classifier.get();
             int stepCount = workClass == WorkClass.APPLY ? 1 : 0;
             pendingStepCount.addAndGet(stepCount);
             (workClass == WorkClass.BACKGROUND ? backgroundPool : servingPool).execute(() -> {
-                try (RunningTask _ = startTask(classifier, false)) {
+                try (RunningTask _ = startTask(kind, classifier)) {
                     action.run();
                 } finally {
                     pendingStepCount.addAndGet(-stepCount);
@@ -179,9 +217,9 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         };
     }
 
-    private RunningTask startTask(Supplier<WorkClass> classifier, boolean ranksLast) {
-        RunningTask task = new RunningTask(classifier);
-        if (ranksLast) {
+    private RunningTask startTask(TaskKind kind, Supplier<WorkClass> classifier) {
+        RunningTask task = new RunningTask(kind, classifier);
+        if (kind == TaskKind.LARGE_MERGE) {
             runningTasks.addLast(task);
         } else {
             runningTasks.addFirst(task);
@@ -191,6 +229,20 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
             task.endQuantum();
         }
         return task;
+    }
+
+    private void logBackgroundShare() {
+        double cpuSeconds =
+                Objects.requireNonNull(cpuCounters.get(WorkClass.BACKGROUND)).count();
+        double suspendedSeconds = readQueue.getDelayedSeconds();
+        if (!backgroundShards.isEmpty()) {
+            LOG.info(
+                    "Background work has used {}% of a core, and queued searches have suspended it for {}% of the time",
+                    Math.round(100 * (cpuSeconds - loggedCpuSeconds) / LOG_INTERVAL.toSeconds()),
+                    Math.round(100 * (suspendedSeconds - loggedSuspendedSeconds) / LOG_INTERVAL.toSeconds()));
+        }
+        loggedCpuSeconds = cpuSeconds;
+        loggedSuspendedSeconds = suspendedSeconds;
     }
 
     private int countApplyTasks() {
@@ -225,13 +277,16 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
     @SuppressWarnings("ThreadPriorityCheck")
     private final class RunningTask implements AutoCloseable {
         private final Thread thread = Thread.currentThread();
+        private final TaskKind kind;
         private final Supplier<WorkClass> classifier;
         private volatile WorkClass workClass;
         private volatile boolean waiting;
         private long quantumEndNanos = System.nanoTime() + QUANTUM_NANOS;
         private long recordedCpuNanos = THREADS.getCurrentThreadCpuTime();
+        private int quantumCount;
 
-        RunningTask(Supplier<WorkClass> classifier) {
+        RunningTask(TaskKind kind, Supplier<WorkClass> classifier) {
+            this.kind = kind;
             this.classifier = classifier;
             workClass = classifier.get();
         }
@@ -242,7 +297,9 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         }
 
         void endQuantum() {
-            recordCpuTime();
+            if (++quantumCount % QUANTA_PER_CPU_SAMPLE == 0) {
+                recordCpuTime();
+            }
             workClass = classifier.get();
             while (workClass == WorkClass.BACKGROUND && readQueue.isDelayed()) {
                 LockSupport.parkNanos(MAX_QUANTUM_NANOS);
@@ -263,28 +320,32 @@ public final class CpuScheduler implements ShardScheduler, TaskRunner, AutoClose
         }
 
         /**
-         * Sleeps if tasks of a higher priority need every core of this node, or if they and all other threads leave the
-         * machine no spare CPU. Otherwise it yields to whatever the kernel has queued on this core. Returns the quantum
-         * that keeps the task's class at its minimum share.
+         * Sleeps if tasks of a higher priority need every core of this node. Otherwise it yields to whatever the kernel
+         * has queued on this core. Returns the quantum that keeps the task's class at its minimum share.
          */
         private long awaitQuantum() {
-            int runnableCount = 0;
+            boolean hasLiveStep = false;
             int precedingCount = 0;
             int sameClassCount = 0;
             boolean preceding = true;
             for (RunningTask task : runningTasks) {
                 preceding &= !task.equals(this);
                 boolean runnable = task.isRunnable();
-                runnableCount += runnable ? 1 : 0;
                 int order = task.workClass.compareTo(workClass);
                 precedingCount += runnable && (order < 0 || (order == 0 && preceding)) ? 1 : 0;
-                sameClassCount += order == 0 && (runnable || task.waiting) ? 1 : 0;
+                boolean competing = order == 0 && (runnable || task.waiting);
+                sameClassCount += competing ? 1 : 0;
+                hasLiveStep |= competing && task.kind == TaskKind.LIVE_STEP;
+            }
+            if (kind == TaskKind.LARGE_MERGE && hasLiveStep) {
+                // A busy node has too little CPU for both, and the cutover needs only the live stream.
+                LockSupport.parkNanos(MAX_QUANTUM_NANOS);
+                return QUANTUM_NANOS;
             }
             double classCores = coreCount * (workClass == WorkClass.BACKGROUND ? BACKGROUND_SHARE : MAINTENANCE_SHARE);
             double waitRatio = Math.max(1, sameClassCount / classCores - 1);
             long startNanos = System.nanoTime();
-            int followingCount = runnableCount - precedingCount - 1;
-            if (precedingCount >= coreCount || spareCpuCount.getAsInt() < -followingCount) {
+            if (precedingCount >= coreCount) {
                 waiting = true;
                 LockSupport.parkNanos((long) (waitRatio * QUANTUM_NANOS));
                 waiting = false;

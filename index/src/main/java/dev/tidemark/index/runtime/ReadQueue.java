@@ -56,6 +56,8 @@ public final class ReadQueue {
     private List<Task<?>> finishedTasks = new ArrayList<>();
     private long firstFinishedNanos;
     private long lastShortDelayNanos;
+    private long lastCheckNanos;
+    private long delayedNanos;
     private int workerCount;
     private int runningCount;
     private boolean checkScheduled;
@@ -146,6 +148,11 @@ public final class ReadQueue {
         return delayed;
     }
 
+    /** Returns the total time for which {@link #isDelayed} has been true. */
+    synchronized double getDelayedSeconds() {
+        return delayedNanos / 1e9;
+    }
+
     private boolean hasBacklog() {
         return getQueueSize() > limits.workerCount() * QUEUED_TASKS_PER_WORKER;
     }
@@ -179,6 +186,8 @@ public final class ReadQueue {
         long nowNanos = loop.getNanoTime();
         shedReads(nowNanos);
         long waitNanos = Math.max(getWaitNanos(firstRounds, nowNanos), getWaitNanos(laterRounds, nowNanos));
+        delayedNanos += delayed ? nowNanos - lastCheckNanos : 0;
+        lastCheckNanos = nowNanos;
         delayed = waitNanos >= loop.scaleTimeout(SUSPENSION_DELAY_NANOS);
         if (waitNanos >= MAX_WAIT_NANOS) {
             startWorkers(getQueueSize());

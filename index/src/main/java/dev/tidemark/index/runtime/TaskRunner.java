@@ -7,4 +7,14 @@ import java.io.IOException;
 public interface TaskRunner {
     /** Runs {@code action} on the calling thread, as {@code servingClass} while the generation of {@code shard} serves. */
     void runTask(ShardId shard, WorkClass servingClass, TaskScope.Action action) throws IOException;
+
+    /** As {@link #runTask}, for a merge that only reclaims space or joins segments that are large already. */
+    default void runLargeMerge(ShardId shard, TaskScope.Action action) throws IOException {
+        runTask(shard, WorkClass.MAINTENANCE, action);
+    }
+
+    /** Returns whether the work of {@code shard} is {@link WorkClass#BACKGROUND} at this moment. */
+    default boolean isBackground(ShardId shard) {
+        return false;
+    }
 }

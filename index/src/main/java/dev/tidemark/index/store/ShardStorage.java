@@ -53,11 +53,14 @@ public interface ShardStorage extends AutoCloseable {
     /** Returns the id of a new, incomplete commit that {@link #importFile} fills. */
     long beginImport() throws IOException;
 
+    /** Adds the files of the commit {@code baseCommitId} to an empty import without copying them, and returns them. */
+    List<CommitFile> reuseFiles(long commitId, long baseCommitId) throws IOException;
+
     void importFile(long commitId, String name, long offset, byte[] bytes) throws IOException;
 
     void deleteImportedFile(long commitId, String name) throws IOException;
 
-    /** Verifies the imported files and makes them a commit. */
+    /** Verifies the files that were not reused, and makes the import a commit. */
     Commit finishImport(long commitId, ShardState state) throws IOException;
 
     /** Stops all background work on the files. Open snapshots stay readable. */

@@ -110,7 +110,7 @@ class BlockChecksumsTest {
     @Test
     void scrubsInStepsAndFindsAFlipInEachFile() throws IOException {
         BufferedRecordFile.writeRecords(directory, List.of());
-        long totalBytes = CommitFiles.verifyFiles(directory);
+        long totalBytes = CommitFiles.verifyFiles(directory, CommitFiles.listFiles(directory));
         List<String> names = CommitFiles.listFiles(directory);
         long checksummedBytes = totalBytes - (long) names.size() * Long.BYTES;
         CommitScrubber scrubber = new CommitScrubber(SCRUB_STEP_BYTES);

@@ -5,40 +5,56 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.index.store.DiskPressure;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class DiskBudgetTest {
-    private final AtomicBoolean backfilling = new AtomicBoolean();
+    private boolean background;
     private long freeBytes = 1000;
     private long totalBytes = 1000;
-    private final DiskBudget space = new DiskBudget(6, () -> freeBytes, () -> totalBytes, backfilling::get);
+    private final DiskBudget space = new DiskBudget(6, () -> freeBytes, () -> totalBytes);
 
     @Test
     void mergeWaitsUntilAnotherReleasesItsSpace() throws IOException {
         assertThat(startsAtOnce(500)).isTrue();
-        space.reserveBytes(500, () -> false);
+        DiskBudget.Reservation reservation = reserveBytes(500);
         assertThat(startsAtOnce(500)).isFalse();
         assertThat(startsAtOnce(200)).isTrue();
-        space.releaseBytes(500);
+        reservation.close();
         assertThat(startsAtOnce(500)).isTrue();
     }
 
     @Test
     void largestMergesTakeTurnsAndSmallerOnesPass() throws IOException {
         freeBytes = 1L << 40;
-        space.reserveBytes(1L << 30, () -> false);
+        DiskBudget.Reservation reservation = reserveBytes(1L << 30);
         assertThat(startsAtOnce(1L << 30)).isFalse();
         assertThat(startsAtOnce(100 << 20)).isTrue();
-        space.releaseBytes(1L << 30);
+        reservation.close();
         assertThat(startsAtOnce(1L << 30)).isTrue();
     }
 
     @Test
-    void backfillLeavesLessSpaceToMerges() throws IOException {
-        backfilling.set(true);
+    void backgroundMergesGetLessSpace() throws IOException {
+        background = true;
         assertThat(startsAtOnce(500)).isFalse();
         assertThat(startsAtOnce(300)).isTrue();
+    }
+
+    @Test
+    void servingMergeNeverWaitsForABackgroundMerge() throws IOException {
+        freeBytes = 10L << 30;
+        background = true;
+        reserveBytes(3L << 30);
+        background = false;
+        assertThat(startsAtOnce(7L << 30)).isTrue();
+    }
+
+    @Test
+    void backgroundMergeWaitsForTheSpaceOfServingMerges() throws IOException {
+        reserveBytes(600);
+        background = true;
+        assertThat(startsAtOnce(200)).isFalse();
+        assertThat(startsAtOnce(100)).isTrue();
     }
 
     @Test
@@ -70,11 +86,15 @@ class DiskBudgetTest {
         return space.measurePressure(previous);
     }
 
+    private DiskBudget.Reservation reserveBytes(long byteCount) throws IOException {
+        return space.reserveBytes(byteCount, () -> background, () -> false);
+    }
+
     /** Aborts the merge after its first wait. */
     private boolean startsAtOnce(long byteCount) throws IOException {
         int[] pollCount = {0};
-        space.reserveBytes(byteCount, () -> pollCount[0]++ > 0);
-        space.releaseBytes(byteCount);
+        space.reserveBytes(byteCount, () -> background, () -> pollCount[0]++ > 0)
+                .close();
         return pollCount[0] == 1;
     }
 }

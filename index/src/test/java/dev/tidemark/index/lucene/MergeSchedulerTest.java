@@ -33,11 +33,16 @@ class MergeSchedulerTest implements MergeScheduler.MergeSource {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final int waitingMergeCount = Runtime.getRuntime().availableProcessors() / 2 + 1;
+    private final DiskBudget diskBudget = new DiskBudget(64, () -> 1000L * MIB, () -> 1000L * MIB);
     private final IndexWriterConfig config = WriterConfigs.createConfig(
             Schema.of(RandomDocuments.LAYOUT),
             NoMergePolicy.INSTANCE,
-            new DiskBudget(64, () -> 1000L * MIB, () -> 1000L * MIB, () -> false),
-            (_, merge) -> merge.run(),
+            (merge, action) -> {
+                try (DiskBudget.Reservation _ =
+                        diskBudget.reserveBytes(merge.estimatedMergeBytes, () -> false, merge::isAborted)) {
+                    action.run();
+                }
+            },
             _ -> {},
             _ -> {});
     private final Queue<OneMerge> pendingMerges = new ConcurrentLinkedQueue<>();

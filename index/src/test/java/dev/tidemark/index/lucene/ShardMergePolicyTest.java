@@ -52,13 +52,18 @@ class ShardMergePolicyTest implements MergePolicy.MergeContext {
         }
     }
 
+    @Test
+    void selectsOnlyMergesThatFitInTheFreeSpace() throws IOException {
+        assertThat(listMergeMegabytes(200, false)).isNotEmpty().allMatch(megabytes -> megabytes <= 150);
+    }
+
     private List<Integer> listMergeMegabytes(long freeMegabytes, boolean backfilling) throws IOException {
         SegmentInfos segments = new SegmentInfos(Version.LATEST.major);
         for (int index = 0; index <= segmentCount; index++) {
             segments.add(createSegment("_" + index, index == 0 ? 1_000 : 100));
         }
-        ShardMergePolicy policy = new ShardMergePolicy(
-                new DiskBudget(1, () -> freeMegabytes << 20, () -> 24L << 30, () -> backfilling), () -> false);
+        ShardMergePolicy policy =
+                new ShardMergePolicy(new DiskBudget(1, () -> freeMegabytes << 20, () -> 24L << 30), () -> false);
 
         policy.setBackfilling(backfilling);
         MergePolicy.MergeSpecification specification = policy.findMerges(MergeTrigger.EXPLICIT, segments, this);

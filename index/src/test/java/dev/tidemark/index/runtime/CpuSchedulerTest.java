@@ -6,11 +6,12 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -24,9 +25,7 @@ class CpuSchedulerTest {
 
     private final ThreadEventLoop loop = new ThreadEventLoop("cpu-scheduler-test");
     private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
-    private final AtomicInteger spareCpuCount = new AtomicInteger();
-    private final CpuScheduler scheduler =
-            new CpuScheduler(loop, 1, spareCpuCount::get, new ReadQueue.Limits(1, 100), metrics);
+    private final CpuScheduler scheduler = new CpuScheduler(loop, 1, new ReadQueue.Limits(1, 100), metrics);
     private final CompletableFuture<Boolean> readsReleased = new CompletableFuture<>();
     private volatile boolean stopped;
 
@@ -89,12 +88,25 @@ class CpuSchedulerTest {
     }
 
     @Test
-    void backgroundWorkSleepsWhileOtherProcessesSaturateTheMachine() {
-        spareCpuCount.set(-1);
-        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
-        waitUntil(building::isSleeping);
-        building.pollProgress();
-        waitUntil(building::pollProgress);
+    void largeMergeOfARebuildSleepsBesideItsLiveStreamAlthoughCoresAreIdle() {
+        try (CpuScheduler wideScheduler =
+                new CpuScheduler(loop, 8, new ReadQueue.Limits(1, 100), new SimpleMeterRegistry())) {
+            wideScheduler.setBackgroundShards(Set.of(BUILDING));
+            BusyTask merge = startBusyTask(task -> Thread.ofPlatform().daemon().start(() -> {
+                try {
+                    wideScheduler.runLargeMerge(BUILDING, task::run);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }));
+            while (merge.iterationCount().get() < 100_000) {
+                assertThat(merge.isSleeping()).isFalse();
+            }
+            startBusyTask(wideScheduler.getExecutors(BUILDING).live());
+            waitUntil(merge::isSleeping);
+            merge.pollProgress();
+            waitUntil(merge::pollProgress);
+        }
     }
 
     private double getCpuSeconds(String workClass) {

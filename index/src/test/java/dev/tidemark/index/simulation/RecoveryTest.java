@@ -6,6 +6,7 @@ import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.index.copy.CopyProtocol.CommitDescription;
 import dev.tidemark.index.copy.CopyProtocol.DescribeCommitRequest;
@@ -16,11 +17,13 @@ import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -220,12 +223,16 @@ class RecoveryTest {
         region.crashNode("b");
         region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
         region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+        region.home.cutOver();
+        region.simulation.runFor(Duration.ofSeconds(1));
         // 12 s of writes, which exceeds the timeout for a peer's replay.
         region.relay.lagsByNode.put("a", 840L);
         region.simulation.runFor(Duration.ofSeconds(15));
         region.cutsOver = false;
         region.startNode("b", region.createDisk());
-        region.awaitCondition("a second backfill", () -> getTargetStatus("b").documentsDone() > 0);
+        region.awaitCondition(
+                "a second backfill",
+                () -> region.processes.get("b").metrics().backfilledDocuments().count() > 0);
         region.simulation.runFor(Duration.ofSeconds(9));
         assertThat(getTargetStatus("b").state()).isEqualTo(ReplicaStatus.State.FOLLOWING);
         assertThat(region.processes.get("b").metrics().copiedBytes().count()).isPositive();
@@ -237,8 +244,9 @@ class RecoveryTest {
         VolatileStorage storage = region.processes.get("b").storage();
         String directory = storage.describeShard(getTargetStatus("b").shard());
         Path disk = region.crashNode("a");
+        // The next prefetch, which has only links to the files of this commit, is cancelled.
         List<Path> copiedFiles = storage.listCommitFiles().stream()
-                .filter(file -> file.startsWith(directory))
+                .filter(file -> file.startsWith(directory) && Files.exists(file.resolveSibling("commit.state")))
                 .toList();
         region.simulation.runFor(Duration.ofSeconds(8));
         assertThat(copiedFiles).isNotEmpty().isSubsetOf(storage.listCommitFiles());
@@ -254,6 +262,83 @@ class RecoveryTest {
         beginRebuildWithPausedShard();
         region.crashNode("a");
         region.awaitCondition("takeover", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void builtShardSurvivesTheLossOfItsBuilderInTheFilesOfACopy(boolean restartsCopy) throws IOException {
+        beginRebuildWithPausedShard();
+        region.crashNode("a");
+        region.homeRequests.clear();
+        if (restartsCopy) {
+            region.startNode("b", region.crashNode("b"));
+        }
+        region.startNode("a", region.createDisk());
+        region.awaitCondition("takeover", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+        region.processes.get("c").storage().pressure = DiskPressure.NONE;
+        region.awaitConvergence();
+        assertThat(region.homeRequests)
+                .noneMatch(request -> request.sinceSeqNo() == 0
+                        && HashRange.ofShard(0, 2).contains(request.range().start()));
+    }
+
+    @Test
+    void copyContinuesTheBackfillFromTheCommitOfItsLostPeer() throws IOException {
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
+        region.awaitCondition("progress", () -> getTargetStatus("a").documentsDone() > 150);
+        region.processes.get("a").storage().pressure = DiskPressure.LOW_SPACE;
+        region.simulation.runFor(Duration.ofSeconds(15));
+        region.crashNode("a");
+        region.homeRequests.clear();
+        region.awaitCondition("takeover", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+        assertThat(region.homeRequests)
+                .isNotEmpty()
+                .allMatch(request -> request.range().start() > 0 || request.sinceSeqNo() > 0);
+    }
+
+    @Test
+    void emptyReplicaOfARebuildCopiesALaggingPeerWithoutABackfill() throws IOException {
+        region.cutsOver = false;
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
+        region.awaitCondition("completion", () -> getTargetStatus("a").exactFromSeqNo() > 0);
+        region.relay.lagsByNode.put("a", 840L);
+        region.simulation.runFor(Duration.ofSeconds(15));
+        region.homeRequests.clear();
+        CompletableFuture<Void> discarded = region.processes
+                .get("b")
+                .manager()
+                .discardReplica(getTargetStatus("b").shard());
+        region.awaitCondition(
+                "the copy", () -> discarded.isDone() && getTargetStatus("b").exactFromSeqNo() > 0);
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
+    void builtShardIsDeletedFromAnAlmostFullDiskAndRestoredLater() {
+        region.cutsOver = false;
+        region.home.beginRebuild(Generation.Source.LOCAL, PLACEMENT, "text");
+        region.awaitCondition("completion", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+        region.processes.get("a").storage().pressure = DiskPressure.CRITICAL;
+        region.awaitCondition("deletion", () -> region.countStoredShards() == 3);
+        region.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(region.relay.statusesByNode.get("a")).containsOnlyKeys(SHARD);
+
+        region.processes.get("a").storage().pressure = DiskPressure.NONE;
+        region.cutsOver = true;
+        region.awaitConvergence();
+    }
+
+    @Test
+    void cutoverInFlightKeepsTheFilesThatAnAlmostFullDiskWouldDelete() {
+        region.cutsOver = false;
+        region.home.beginRebuild(Generation.Source.HOME, PLACEMENT, "text");
+        region.awaitCondition("completion", () -> getTargetStatus("b").exactFromSeqNo() > 0);
+        region.homeRequests.clear();
+        region.processes.values().forEach(process -> process.storage().pressure = DiskPressure.CRITICAL);
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.home.cutOver();
+        region.awaitConvergence();
+        assertThat(region.homeRequests).noneMatch(request -> request.sinceSeqNo() == 0);
     }
 
     @Test

@@ -110,6 +110,13 @@ final class MemoryShardStorage implements ShardStorage {
     }
 
     @Override
+    public List<CommitFile> reuseFiles(long commitId, long baseCommitId) throws IOException {
+        verifyCommit(baseCommitId);
+        importedFiles.put(commitId, encodeFile(baseCommitId));
+        return listFiles(baseCommitId);
+    }
+
+    @Override
     public void importFile(long commitId, String name, long offset, byte[] bytes) throws IOException {
         node.requireSpace();
         importedFiles.put(commitId, bytes);
