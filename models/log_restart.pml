@@ -6,6 +6,9 @@
  * that it heard.
  * With WITNESS, a node also records its promises in memory that outlives its process (MemberWitness). A restart may
  * lose that record, but never rolls it back. A node that still has it may take it as its floors, and hear nobody.
+ * With MOVES, node 0 may restart on either of two machines, each with its own witness. A witness then needs answers
+ * from a majority, none of which knows a later incarnation number (MemberIncarnations). A node without a valid witness
+ * takes the next number after one complete round, and every member stores it in the two rounds that follow.
  * A node that rejoins under a new member id is "retired": its old id never votes or acknowledges again. The
  * membership change that admits the new id is standard Raft and is not modelled.
  *
@@ -35,6 +38,8 @@
  *   NO_WITNESS_APPEND      the witness omits acknowledged entries
  *   NO_WITNESS_COMMIT      the witness omits the entries that the node commits as leader
  *   NO_WITNESS_FLOORS      a new witness omits the floors from the rounds
+ *   NO_INCARNATION         a witness is valid whatever its incarnation number
+ *   NO_WITNESS_MAJORITY    a node compares the incarnation number of its witness with its own disk only
  */
 #ifndef N
 #define N 3
@@ -81,6 +86,30 @@ bool second_round[N];
 /* In the witness. */
 byte witness_term[N], witness_log[N];
 bool witness_lost[N];
+
+#ifdef MOVES
+/* The incarnation number of node 0: on each node's disk, in its witness, and taken by its current recovery. */
+byte stored_incarnation[N], witness_incarnation, new_incarnation;
+
+/* The witness of node 0 on the machine where it does not run. */
+byte other_term, other_log, other_incarnation;
+bool other_lost = true;
+#define SWAP(a, b) i = a; a = b; b = i
+#ifdef NO_INCARNATION
+#define IS_WITNESS_VALID(n) (!witness_lost[n])
+#else
+#define IS_WITNESS_VALID(n) (!witness_lost[n] && (n != 0 || witness_incarnation == stored_incarnation[0]))
+#endif
+#define NEEDS_INCARNATION(n) (n == 0 && role[0] == RECOVERING && new_incarnation == 0 && !IS_WITNESS_VALID(0))
+#else
+#define IS_WITNESS_VALID(n) (!witness_lost[n])
+#define NEEDS_INCARNATION(n) false
+#endif
+#if defined(MOVES) && !defined(NO_WITNESS_MAJORITY)
+#define MAY_USE_WITNESS(n) (IS_WITNESS_VALID(n) && IS_MAJORITY(heard[n] | BIT(n)))
+#else
+#define MAY_USE_WITNESS(n) IS_WITNESS_VALID(n)
+#endif
 
 /* History, as sets of terms: the entries of each leader's log, and the terms that committed their entry. */
 byte entries[TERMS + 1], previous_term[TERMS + 1], committed;
@@ -181,6 +210,9 @@ inline restart(n) {
   fi;
   responses[n] = 0; term_floor[n] = 0; log_floor[n] = 0;
   clear_round(n);
+#ifdef MOVES
+  new_incarnation = (n == 0 -> 0 : new_incarnation);
+#endif
 #ifdef NO_RECOVERY
   role[n] = FOLLOWER
 #else
@@ -219,6 +251,12 @@ proctype Node(byte n) {
        loss_count++;
        restart(n);
        voted[n] = false;
+#ifdef MOVES
+       do
+       :: stored_incarnation[n] > 0 -> stored_incarnation[n]--
+       :: break
+       od;
+#endif
        if
        :: role[n] = RETIRED; term[n] = 0; last_term[n] = 0
        :: do
@@ -229,17 +267,20 @@ proctype Node(byte n) {
        fi
      }
   :: d_step {
-       !IS_LAST_ROUND(n) && IS_ROUND_COMPLETE(n) ->
+       !IS_LAST_ROUND(n) && IS_ROUND_COMPLETE(n) && !NEEDS_INCARNATION(n) ->
        heard[n] = 0; heard_voting[n] = 0; second_round[n] = true
      }
   :: d_step {
-       IS_LAST_ROUND(n) && (role[n] == RECOVERING || REFRESHES(n)) && IS_ROUND_COMPLETE(n) ->
+       IS_LAST_ROUND(n) && (role[n] == RECOVERING || REFRESHES(n)) && IS_ROUND_COMPLETE(n) && !NEEDS_INCARNATION(n) ->
        if
        :: role[n] == RECOVERING ->
           term_floor[n] = MAX(term_floor[n], term[n]);
           log_floor[n] = MAX(best_heard[n], last_term[n]);
           WITNESS_FLOORS(n);
           witness_lost[n] = false;
+#ifdef MOVES
+          witness_incarnation = (n == 0 -> stored_incarnation[0] : witness_incarnation);
+#endif
           role[n] = FOLLOWER
        :: else -> log_floor[n] = MIN(log_floor[n], best_heard[n])
        fi;
@@ -248,8 +289,20 @@ proctype Node(byte n) {
 #ifdef WITNESS
   :: d_step { role[n] == RECOVERING -> witness_lost[n] = true; witness_term[n] = 0; witness_log[n] = 0 }
   :: d_step {
-       role[n] == RECOVERING && !witness_lost[n] ->
+       role[n] == RECOVERING && MAY_USE_WITNESS(n) ->
        term_floor[n] = witness_term[n]; log_floor[n] = witness_log[n]; role[n] = FOLLOWER;
+       clear_round(n)
+     }
+#endif
+#ifdef MOVES
+  :: d_step {
+       n == 0 && role[0] == RECOVERING && heard[0] == 0 && !second_round[0] && new_incarnation == 0 ->
+       SWAP(witness_term[0], other_term); SWAP(witness_log[0], other_log);
+       SWAP(witness_lost[0], other_lost); SWAP(witness_incarnation, other_incarnation)
+     }
+  :: d_step {
+       NEEDS_INCARNATION(n) && IS_ROUND_COMPLETE(n) ->
+       stored_incarnation[0]++; new_incarnation = stored_incarnation[0];
        clear_round(n)
      }
 #endif
@@ -280,6 +333,10 @@ proctype Link(byte n; byte p) {
        (role[n] == RECOVERING || REFRESHES(n)) && !(heard[n] & BIT(p)) && ANSWERS(p) ->
        heard[n] = heard[n] | BIT(p);
        best_heard[n] = MAX(best_heard[n], REPORTED_LOG(p));
+#ifdef MOVES
+       stored_incarnation[p] = MAX(stored_incarnation[p], stored_incarnation[n]);
+       stored_incarnation[n] = stored_incarnation[p];
+#endif
 #ifdef MAJORITY_ROUND
        heard_voting[n] = heard_voting[n] | (IS_VOTING(p) -> BIT(p) : 0);
 #endif

@@ -9,6 +9,9 @@
  *
  * With WITNESS, a relay that had reached its floor and whose register is not rolled back knows so (RegisterWitness). It
  * may take its floor from one other relay whose register is complete.
+ * With MOVES, a rolled-back relay may find the witness of an earlier incarnation, on a machine that it had left. The
+ * other relay then knows a later incarnation number. That assumes a finished merge since the relay left that machine;
+ * UNMERGED_MOVE drops the assumption.
  *
  * Checked: a read returns no less than any read that finished before it began, and never a tick that the shards have
  * yet to reach.
@@ -25,6 +28,7 @@
  *   STALE_HOME         home's position is read from a lagging follower
  *   ADOPT_HOME         home's position becomes the register's value in place of a floor
  *   NO_WITNESS_CHECK   a relay takes a rolled-back register for proved
+ *   NO_WITNESS_INCARNATION  a witness is valid whatever its incarnation number
  */
 #ifndef TICKS
 #define TICKS 1
@@ -142,7 +146,11 @@ inline merge_peer(peer) {
   merge_step++;
   if
   :: merge_step == 2 -> new_incarnation = relay[r].incarnation[r] + 1
-  :: merge_step == 4 -> relay[r].floor = MIN(relay[r].floor, relay[r].tick); new_incarnation = 0
+  :: merge_step == 4 ->
+#ifdef MOVES
+     merged_incarnation[r] = new_incarnation;
+#endif
+     relay[r].floor = MIN(relay[r].floor, relay[r].tick); new_incarnation = 0
   :: else
   fi
 }
@@ -150,6 +158,9 @@ inline merge_peer(peer) {
 active proctype Restarts() {
   byte r, restart_count, merge_step = 4, first_peer, new_incarnation, position;
   bool proved;
+#ifdef MOVES
+  byte merged_incarnation[3], witness_incarnation;
+#endif
   do
   :: atomic {
        restart_count < RESTARTS && MAY_RESTART ->
@@ -164,6 +175,15 @@ active proctype Restarts() {
 #else
        proved = false;
 #endif
+#ifdef MOVES
+       if
+       :: merged_incarnation[r] > 0 -> proved = true; choose(witness_incarnation, merged_incarnation[r] - 1)
+#ifdef UNMERGED_MOVE
+       :: proved = true; witness_incarnation = merged_incarnation[r]
+#endif
+       :: witness_incarnation = 0
+       fi;
+#endif
 #ifndef NO_FLOOR
        relay[r].floor = UNKNOWN; merge_step = 0
 #endif
@@ -173,13 +193,22 @@ active proctype Restarts() {
        restart_count < RESTARTS && MAY_RESTART ->
        choose(r, 2); r = (restart_count == 0 -> 0 : r);
        restart_count++;
+#ifdef MOVES
+       witness_incarnation = merged_incarnation[r];
+#endif
        relay[r].floor = UNKNOWN; merge_step = 0; new_incarnation = 0; proved = true
      }
   :: atomic {
        proved && relay[r].floor == UNKNOWN ->
        choose(position, 1);
        relay[r].tick = MAX(relay[r].tick, relay[(r + 1 + position) % 3].tick);
-       relay[r].floor = relay[r].tick; position = 0
+#if defined(MOVES) && !defined(NO_WITNESS_INCARNATION)
+       relay[r].incarnation[r] = MAX(relay[r].incarnation[r], relay[(r + 1 + position) % 3].incarnation[r]);
+       relay[r].floor = (relay[r].incarnation[r] > witness_incarnation -> UNKNOWN : relay[r].tick);
+#else
+       relay[r].floor = relay[r].tick;
+#endif
+       position = 0
      }
 #endif
   :: atomic {

@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * One relay's part of the max-register, with its restart rule (I9). Any disk may be an old copy, so after every start
  * the register answers only at or above a floor that covers all points published before. The floor comes from merging
  * both other registers, or from home's commit position. A relay whose {@link RegisterWitness} proves its disk current needs
- * only one other register, which must be complete too.
+ * only one other register, which must be complete too, if neither home nor the third relay answers.
  *
  * <p>A relay that replaces another stores the new voting set on two relays of the old set, so that no old majority can
  * publish a point any more. These are both peers, whose replies then disqualify the leaving relay's; or one peer and
@@ -44,6 +44,7 @@ final class MaxRegister {
     private static final int MAX_WAITING_REQUESTS = 4_096;
     private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MERGE_RETRY_DELAY = Duration.ofMillis(100);
+    private static final Duration WITNESS_DELAY = Duration.ofSeconds(2);
     private static final Duration INCARNATION_POLL_INTERVAL = Duration.ofSeconds(1);
 
     /** A request that is answered once {@code poll} returns true. */
@@ -56,6 +57,7 @@ final class MaxRegister {
     private final FreshnessTracker freshness;
     private final LaggingReplicaCache laggingReplicas;
     private final Deque<WaitingRequest> waitingRequests = new ArrayDeque<>();
+    private final long startNanos;
     private Tick syncedTick = Tick.ZERO;
     private long floorSeqNo = UNKNOWN_SEQ_NO;
     private long minimumIncarnation;
@@ -87,6 +89,7 @@ final class MaxRegister {
         this.localNode = context.node().name();
         this.freshness = freshness;
         this.laggingReplicas = laggingReplicas;
+        startNanos = context.loop().getNanoTime();
         forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
         store = new RegisterStore(disk, diskExecutor, context.loop(), this::pollWaitingRequests);
         witness = new RegisterWitness(witnessDisk, store.getDurableState());
@@ -282,7 +285,7 @@ final class MaxRegister {
                 state.incarnations(),
                 getVotingSet(),
                 !state.voted(),
-                hasReachedFloor || witness.hasProof(),
+                hasReachedFloor || hasWitnessProof(),
                 freshness.findLagNanos(state.tick()),
                 store.findCatalog(state.tick().catalogSeqNo())
                         .map(catalog -> laggingReplicas.listReplicas(state.tick(), catalog))
@@ -377,6 +380,7 @@ final class MaxRegister {
         merged = true;
         forced = false;
         minimumIncarnation = request.incarnation();
+        witness.recordMerge(request.incarnation());
         mergedSeqNo = store.getPendingState().tick().seqNo();
         // Two empty registers may be the majority that held the point. Then only home can bound it.
         if (values.stream().filter(RegisterValue::empty).count() < 2) {
@@ -384,9 +388,18 @@ final class MaxRegister {
         }
     }
 
-    /** Two complete registers include every published point, because each was confirmed by two of the three. */
+    private boolean hasWitnessProof() {
+        return witness.hasProof(store.getPendingState().getIncarnation(localNode));
+    }
+
+    /**
+     * Two complete registers include every published point, because each was confirmed by two of the three. A floor from
+     * home takes precedence: it also covers a process on another machine that never finished a merge.
+     */
     private void maybeRecoverFromWitness(List<RegisterValue> values) {
-        if (witness.hasProof()
+        if (floorSeqNo == UNKNOWN_SEQ_NO
+                && context.loop().getNanoTime() - startNanos >= WITNESS_DELAY.toNanos()
+                && hasWitnessProof()
                 && values.stream().filter(RegisterValue::complete).count() >= 2) {
             lowerFloor(store.getPendingState().tick().seqNo());
         }

@@ -1,6 +1,7 @@
 package dev.tidemark.channel.readpoint;
 
 import static dev.tidemark.channel.readpoint.SimulatedRegion.GATEWAYS;
+import static dev.tidemark.channel.readpoint.SimulatedRegion.INDEX_NODES;
 import static dev.tidemark.channel.readpoint.SimulatedRegion.LEAF_RELAYS;
 import static dev.tidemark.channel.readpoint.SimulatedRegion.RELAYS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -171,6 +172,40 @@ class RelayReplacementTest {
             region.simulation.runFor(Duration.ofSeconds(1));
             assertThat(countReads(Duration.ofSeconds(3)) == 0).isEqualTo(rolledBack);
         }
+        assertThat(violations).isEmpty();
+    }
+
+    /** The first machine's disk and witness agree, and both lack the points that were confirmed on the second. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsTheWitnessOfAnEarlierMachine(boolean peerMissedTheMove) {
+        hasWitnesses = true;
+        startRegion(3);
+        if (peerMissedTheMove) {
+            region.network.getProcess("relay-3").kill();
+        }
+        SimulatedDisk firstDisk = disks.get("relay-2");
+        SimulatedDisk firstWitness = region.witnessDisks.put("relay-2", new SimulatedDisk());
+        restartRelay("relay-2", firstDisk.copyAfterPowerLoss(region.simulation.getRandom()), Settings.DEFAULTS);
+        region.simulation.runFor(Duration.ofSeconds(1));
+        region.network.getProcess("relay-3").kill();
+        assertThat(countReads(Duration.ofSeconds(3))).isPositive();
+        region.network.getProcess("relay-1").kill();
+        // Without replicas, the relays cannot publish a newer point that would hide a regression.
+        INDEX_NODES.forEach(node -> region.network.getProcess(node).kill());
+        // If no running relay knows of the move, only home can bound the read point.
+        region.connected = peerMissedTheMove;
+
+        region.witnessDisks.put("relay-2", firstWitness);
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            restartRelay("relay-2", firstDisk, Settings.DEFAULTS);
+            restartRelay("relay-3", disks.get("relay-3"), Settings.DEFAULTS);
+            region.simulation.runFor(Duration.ofSeconds(6));
+            assertThat(violations).isEmpty();
+        }
+        region.connected = true;
+        INDEX_NODES.forEach(region::startIndexNode);
+        assertThat(countReads(Duration.ofSeconds(3))).isPositive();
         assertThat(violations).isEmpty();
     }
 

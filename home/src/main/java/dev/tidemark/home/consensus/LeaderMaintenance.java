@@ -22,6 +22,7 @@ final class LeaderMaintenance {
 
     private final RoleContext context;
     private final StateMachineDriver driver;
+    private final MemberIncarnations incarnations;
     private final Duration majorityTimeout;
     private CompletableFuture<?> resignation = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
@@ -30,9 +31,10 @@ final class LeaderMaintenance {
     /** The nodes that no member listed in the last round of this term, during which no change was in progress. */
     private volatile Set<String> formerMembers = Set.of();
 
-    LeaderMaintenance(RoleContext context, StateMachineDriver driver) {
+    LeaderMaintenance(RoleContext context, StateMachineDriver driver, MemberIncarnations incarnations) {
         this.context = context;
         this.driver = driver;
+        this.incarnations = incarnations;
         this.majorityTimeout =
                 context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(3);
         this.lastPollNanos = context.loop().getNanoTime();
@@ -77,7 +79,7 @@ final class LeaderMaintenance {
     private CompletableFuture<?> updateMembership(RatisMember member, LeaderTerm led) {
         Topology topology = context.getTopology();
         List<String> logNodes = topology.listLogNodes();
-        return StatusRound.pollNodes(context.endpoint(), logNodes)
+        return StatusRound.pollNodes(context, incarnations, logNodes)
                 .thenComposeAsync(
                         round -> {
                             formerMembers =

@@ -3,7 +3,9 @@ package dev.tidemark.home.consensus;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
+import dev.tidemark.home.consensus.MemberWitness.Promises;
 import dev.tidemark.transport.RoleContext;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -24,8 +26,8 @@ import org.slf4j.LoggerFactory;
  *       forgotten was given to one of them, so their terms and logs bound its promises. A majority does not: the
  *       candidate that holds a forgotten vote may be outside it.
  *   <li>Take a new id, which a working leader then swaps in. The old id has crashed for good, as Raft permits.
- *   <li>Keep its member id, with the floors of its {@link MemberWitness}. This is the last resort, because a witness
- *       lacks the promises that the member has made on another machine.
+ *   <li>Keep its member id, with the floors of its {@link MemberWitness}. A witness lacks the promises that the
+ *       member has made on another machine, so a majority must know no later {@linkplain MemberIncarnations incarnation}.
  * </ul>
  *
  * <p>Confined to the context's event loop.
@@ -40,7 +42,7 @@ final class LogRecovery {
         void joinGroup(MemberIdentity identity, boolean keepLog, LogPosition leaderPosition);
 
         /** The node may act under its id. Called again whenever the log floor falls, until {@link #stopRounds}. */
-        void resumeMember(Floors floors);
+        void resumeMember(long incarnation, Floors floors);
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
@@ -51,20 +53,32 @@ final class LogRecovery {
     private final RoleContext context;
     private final EventLoop loop;
     private final boolean forced;
-    private final @Nullable Floors witnessFloors;
+    private final MemberIncarnations incarnations;
+    private final @Nullable Promises witness;
     private final long startNanos;
     private final Listener listener;
     private final Set<String> reportedNodes = new TreeSet<>();
     private @Nullable Floors firstRoundFloors;
     private @Nullable Floors floors;
+
+    /** The incarnation number of the witness, or the one that this recovery has taken, or -1. */
+    private long incarnation;
+
     private long lastWarningNanos;
     private boolean stopped;
 
-    private LogRecovery(RoleContext context, boolean forced, @Nullable Floors witnessFloors, Listener listener) {
+    private LogRecovery(
+            RoleContext context,
+            MemberIncarnations incarnations,
+            boolean forced,
+            @Nullable Promises witness,
+            Listener listener) {
         this.context = context;
         this.loop = context.loop();
         this.forced = forced;
-        this.witnessFloors = witnessFloors;
+        this.incarnations = incarnations;
+        this.witness = witness;
+        this.incarnation = witness == null ? -1 : witness.incarnation();
         this.startNanos = loop.getNanoTime();
         this.listener = listener;
         this.lastWarningNanos = loop.getNanoTime();
@@ -72,8 +86,12 @@ final class LogRecovery {
 
     /** Starts the first round. For {@code forced}, see {@link RecoveryOverride#FORCE_RECOVERY}. */
     static LogRecovery startRounds(
-            RoleContext context, boolean forced, @Nullable Floors witnessFloors, Listener listener) {
-        LogRecovery recovery = new LogRecovery(context, forced, witnessFloors, listener);
+            RoleContext context,
+            MemberIncarnations incarnations,
+            boolean forced,
+            @Nullable Promises witness,
+            Listener listener) {
+        LogRecovery recovery = new LogRecovery(context, incarnations, forced, witness, listener);
         recovery.startRound();
         return recovery;
     }
@@ -88,7 +106,7 @@ final class LogRecovery {
         reportedNodes.stream()
                 .filter(node -> context.getTopology().findNode(node).isPresent())
                 .forEach(nodes::add);
-        var _ = StatusRound.pollNodes(context.endpoint(), nodes)
+        var _ = StatusRound.pollNodes(context, incarnations, nodes)
                 .thenAccept(round -> loop.execute(() -> finishRound(round)));
     }
 
@@ -169,13 +187,15 @@ final class LogRecovery {
             LOG.debug("keeps the floors {}: {} did not answer", floors, unresponsiveNodes);
         } else if (leader.isPresent()) {
             joinLeader(leader.get(), true);
-        } else if (witnessFloors != null
+        } else if (witness != null
+                && witness.incarnation()
+                        == incarnations.getNumber(context.node().name())
                 && loop.getNanoTime() - startNanos >= WITNESS_DELAY.toNanos()
-                && 2 * answers.size() > memberNodes.size()) {
+                && 2 * countAnswers(answers, memberNodes) > memberNodes.size()) {
             LOG.info("recovering from the witness, because not every log node answers");
-            floors = witnessFloors;
+            floors = witness.floors();
             firstRoundFloors = null;
-            listener.resumeMember(floors);
+            listener.resumeMember(incarnation, floors);
         } else if (forced && 2 * unresponsiveNodes.size() < memberNodes.size()) {
             LOG.warn(
                     "recovery is forced without an answer from {}; the local disk is assumed current",
@@ -188,7 +208,24 @@ final class LogRecovery {
         }
     }
 
+    private static long countAnswers(List<MemberStatus> answers, List<String> nodes) {
+        return answers.stream()
+                .filter(answer -> nodes.contains(answer.identity().id().node()))
+                .count();
+    }
+
     private void acceptCompleteRound(List<MemberStatus> answers) {
+        if (floors == null
+                && incarnation != incarnations.getNumber(context.node().name())) {
+            // The next two rounds store the number on every member, which invalidates any witness on another machine.
+            firstRoundFloors = null;
+            try {
+                incarnation = incarnations.incrementNumber(context.node().name());
+            } catch (UncheckedIOException e) {
+                warnPeriodically("cannot store its incarnation number: " + e.getMessage());
+            }
+            return;
+        }
         Floors reported = firstRoundFloors == null ? Floors.NONE : firstRoundFloors;
         for (MemberStatus answer : answers) {
             reported = reported.raiseTo(answer.term(), answer.lastPosition());
@@ -202,12 +239,12 @@ final class LogRecovery {
         firstRoundFloors = null;
         if (floors == null) {
             floors = reported;
-            listener.resumeMember(floors);
+            listener.resumeMember(incarnation, floors);
         } else if (reported.log().compareTo(floors.log()) < 0) {
             // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any two
             // complete rounds bound the forgotten acknowledgements.
             floors = new Floors(floors.term(), reported.log());
-            listener.resumeMember(floors);
+            listener.resumeMember(incarnation, floors);
         }
     }
 

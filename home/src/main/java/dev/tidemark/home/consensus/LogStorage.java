@@ -22,6 +22,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
  * <pre>
  * identity        the {@link MemberIdentity}
  * configuration   the last applied Raft configuration
+ * incarnations    the {@link MemberIncarnations}
  * ratis/GROUP/    Ratis's log segments, term and vote
  * checkpoints/    checkpoints that are being sent or received
  * </pre>
@@ -43,6 +44,10 @@ final class LogStorage {
         FileDisk disk = new FileDisk(directory);
         identityFile = new StateFile<>(disk, "identity", FORMAT_VERSION, MemberIdentity.class);
         configurationFile = new StateFile<>(disk, "configuration", FORMAT_VERSION, StoredConfiguration.class);
+    }
+
+    MemberIncarnations openIncarnations() {
+        return new MemberIncarnations(identityFile.disk());
     }
 
     Path getRatisDirectory() {

@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.transport.Request;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -22,13 +23,15 @@ record MemberStatus(
         LEADING
     }
 
-    /** Asks a log node for its status. */
-    record MemberStatusRequest() implements Request<MemberStatus> {
+    /** Asks a log node for its status. It answers only after it has stored the sender's {@link MemberIncarnations}. */
+    record MemberStatusRequest(Map<String, Long> incarnations) implements Request<MemberStatusResponse> {
         @Override
-        public Class<MemberStatus> getResponseType() {
-            return MemberStatus.class;
+        public Class<MemberStatusResponse> getResponseType() {
+            return MemberStatusResponse.class;
         }
     }
+
+    record MemberStatusResponse(MemberStatus status, Map<String, Long> incarnations) {}
 
     static MemberStatus ofEmpty(MemberIdentity identity) {
         return new MemberStatus(identity, Activity.INACTIVE, 0, LogPosition.NONE, List.of());

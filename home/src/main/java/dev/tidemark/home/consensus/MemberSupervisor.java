@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     private final RoleContext context;
     private final LogStorage storage;
+    private final MemberIncarnations incarnations;
     private final StateMachineDriver driver;
     private final EventLoop downloadLoop;
     private final LogRetention retention;
@@ -54,18 +56,25 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private volatile boolean closed;
     private @Nullable LogRecovery recovery;
     private EventLoop.@Nullable Timer reopenTimer;
+    private @Nullable CompletableFuture<StatusRound> finalRound;
     private @Nullable String unsavedDamage;
     private LogPosition catchUpTarget = LogPosition.NONE;
     private boolean forced;
 
-    MemberSupervisor(RoleContext context, LogStorage storage, StateMachineDriver driver, EventLoop downloadLoop) {
+    MemberSupervisor(
+            RoleContext context,
+            LogStorage storage,
+            MemberIncarnations incarnations,
+            StateMachineDriver driver,
+            EventLoop downloadLoop) {
         this.context = context;
         this.storage = storage;
+        this.incarnations = incarnations;
         this.driver = driver;
         this.downloadLoop = downloadLoop;
         this.witness = new MemberWitness(context.settings());
         this.retention = LogRetention.fromSettings(context.settings());
-        this.leaderMaintenance = new LeaderMaintenance(context, driver);
+        this.leaderMaintenance = new LeaderMaintenance(context, driver, incarnations);
         this.forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
     }
 
@@ -138,19 +147,20 @@ final class MemberSupervisor implements LogRecovery.Listener {
             storage.writeIdentity(identity);
             forced = false;
             catchUpTarget = leaderPosition;
-            witness.startRecording(identity, Floors.NONE);
+            witness.startRecording(
+                    identity, incarnations.getNumber(context.node().name()), Floors.NONE);
             startServer(identity).admitMember(Floors.NONE);
         });
     }
 
     @Override
-    public void resumeMember(Floors floors) {
+    public void resumeMember(long incarnation, Floors floors) {
         RatisMember current = Objects.requireNonNull(member);
         LOG.info("member {} resumes with {}", current.getIdentity().id(), floors);
         forced = false;
         catchUpTarget = floors.log();
         if (current.getFloors() == null) {
-            witness.startRecording(current.getIdentity(), floors);
+            witness.startRecording(current.getIdentity(), incarnation, floors);
         }
         current.admitMember(floors);
     }
@@ -169,7 +179,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
             startServer(identity);
         }
         recovery = LogRecovery.startRounds(
-                context, forced, witness.findFloors(identity).orElse(null), this);
+                context, incarnations, forced, witness.findPromises(identity).orElse(null), this);
     }
 
     private MemberIdentity loadIdentity() throws IOException {
@@ -210,6 +220,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         member = null;
         emptyIdentity = null;
         following = false;
+        finalRound = null;
         if (reopenTimer != null) {
             reopenTimer.cancel();
         }
@@ -240,7 +251,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
                 && current.getFloors() != null
                 && current.findLeader().isPresent()
                 && current.listStableMembers().contains(current.getIdentity().id())
-                && driver.getAppliedPosition().compareTo(catchUpTarget) >= 0) {
+                && driver.getAppliedPosition().compareTo(catchUpTarget) >= 0
+                && pollFinalRound(current)) {
             LOG.info("member {} has recovered at {}", current.getIdentity().id(), driver.getAppliedPosition());
             recovered = true;
             driver.reportRecovery();
@@ -255,6 +267,23 @@ final class MemberSupervisor implements LogRecovery.Listener {
         }
         current.maybeCampaign();
         leaderMaintenance.checkLeadership(current);
+    }
+
+    /**
+     * Returns whether a majority has answered since {@code current} became a member. Before that, another node could take
+     * an incarnation number without storing it here.
+     */
+    private boolean pollFinalRound(RatisMember current) {
+        if (finalRound != null && !finalRound.isDone()) {
+            return false;
+        }
+        List<MemberId> members = current.listStableMembers();
+        if (finalRound != null && finalRound.join().hasActiveMajority(members)) {
+            return true;
+        }
+        finalRound = StatusRound.pollNodes(
+                context, incarnations, members.stream().map(MemberId::node).toList());
+        return false;
     }
 
     private void maintainFiles() throws IOException {

@@ -10,8 +10,8 @@ import java.util.Optional;
  * another node can learn of it. {@code models/log_restart.pml} checks what it must include. Thread-safe.
  */
 final class MemberWitness {
-    /** Every promise of {@code identity} is within {@code floors}. */
-    record Promises(MemberIdentity identity, Floors floors) {}
+    /** Every promise of {@code identity} is within {@code floors}, unless the node has a later {@code incarnation}. */
+    record Promises(MemberIdentity identity, long incarnation, Floors floors) {}
 
     private final WitnessFile<Promises> file;
 
@@ -19,21 +19,23 @@ final class MemberWitness {
         file = new WitnessFile<>(WitnessDirectory.openDisk(settings), "log", Promises.class);
     }
 
-    synchronized Optional<Floors> findFloors(MemberIdentity identity) {
+    synchronized Optional<Promises> findPromises(MemberIdentity identity) {
         return Optional.ofNullable(file.getValue())
-                .filter(promises -> promises.identity().equals(identity))
-                .map(Promises::floors);
+                .filter(promises -> promises.identity().equals(identity));
     }
 
     /** Starts from the {@code floors} with which {@code identity} has recovered, before it takes part in Raft. */
-    synchronized void startRecording(MemberIdentity identity, Floors floors) {
-        file.setValue(new Promises(identity, floors));
+    synchronized void startRecording(MemberIdentity identity, long incarnation, Floors floors) {
+        file.setValue(new Promises(identity, incarnation, floors));
     }
 
     synchronized void recordPromise(long term, LogPosition log) {
         Promises promises = file.getValue();
         if (promises != null) {
-            file.setValue(new Promises(promises.identity(), promises.floors().raiseTo(term, log)));
+            file.setValue(new Promises(
+                    promises.identity(),
+                    promises.incarnation(),
+                    promises.floors().raiseTo(term, log)));
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.runtime.ThreadEventLoop;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
+import dev.tidemark.home.consensus.MemberStatus.MemberStatusResponse;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -32,6 +33,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private final ThreadEventLoop downloadLoop = new ThreadEventLoop("raft-checkpoint-download");
 
     private final StateMachineDriver driver;
+    private final MemberIncarnations incarnations;
     private final MemberSupervisor supervisor;
     private final Object appendLock = new Object();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -48,7 +50,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 // Member ids must never repeat, even if the role's generator is seeded.
                 new SplittableRandom(UUID.randomUUID().getLeastSignificantBits()),
                 context.metrics());
-        supervisor = new MemberSupervisor(supervisorContext, storage, driver, downloadLoop);
+        incarnations = storage.openIncarnations();
+        supervisor = new MemberSupervisor(supervisorContext, storage, incarnations, driver, downloadLoop);
     }
 
     /**
@@ -61,7 +64,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         checkPort(context.node(), context.node().resolveBindHost(context.settings()));
         LogStorage storage = new LogStorage(directory);
         RaftReplicatedLog log = new RaftReplicatedLog(context, storage, stateMachine);
-        context.endpoint().onRequest(MemberStatusRequest.class, log.statusLoop, (_, _) -> log.reportStatus());
+        context.endpoint()
+                .onRequest(MemberStatusRequest.class, log.statusLoop, (_, request) -> log.reportStatus(request));
         new CheckpointSource(
                         storage.getCheckpointDirectory().resolve("outgoing"),
                         log.uploadLoop,
@@ -127,9 +131,15 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         }
     }
 
-    private CompletableFuture<MemberStatus> reportStatus() {
+    private CompletableFuture<MemberStatusResponse> reportStatus(MemberStatusRequest request) {
+        try {
+            incarnations.raiseNumbers(request.incarnations());
+        } catch (UncheckedIOException e) {
+            throw ApiException.unavailable("cannot store the incarnation numbers: " + e.getMessage());
+        }
         return supervisor
                 .findStatus()
+                .map(status -> new MemberStatusResponse(status, incarnations.getNumbers()))
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.failedFuture(ApiException.unavailable("the log is not open")));
     }

@@ -4,8 +4,8 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.transport.Address;
-import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -16,11 +16,19 @@ import java.util.concurrent.CompletableFuture;
 record StatusRound(List<MemberStatus> answers) {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    /** Completes when each of {@code nodes} has answered, failed or timed out. */
-    static CompletableFuture<StatusRound> pollNodes(Endpoint endpoint, Collection<String> nodes) {
+    /** Completes when each of {@code nodes} has answered, failed or timed out. Stores the incarnation numbers of each answer. */
+    static CompletableFuture<StatusRound> pollNodes(
+            RoleContext context, MemberIncarnations incarnations, Collection<String> nodes) {
+        MemberStatusRequest request = new MemberStatusRequest(incarnations.getNumbers());
         List<CompletableFuture<Optional<MemberStatus>>> calls = nodes.stream()
-                .map(node -> endpoint.call(
-                                new Address(node, Role.LOG), Lane.CONTROL, new MemberStatusRequest(), TIMEOUT)
+                .map(node -> context.endpoint()
+                        .call(new Address(node, Role.LOG), Lane.CONTROL, request, TIMEOUT)
+                        .thenApplyAsync(
+                                response -> {
+                                    incarnations.raiseNumbers(response.incarnations());
+                                    return response.status();
+                                },
+                                context.loop())
                         .handle((status, _) -> Optional.ofNullable(status)))
                 .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))

@@ -195,8 +195,9 @@ final class LogCluster implements AutoCloseable {
         Callable<MemberStatus> request = () -> getNode(name)
                 .context()
                 .endpoint()
-                .call(new Address(name, Role.LOG), Lane.CONTROL, new MemberStatusRequest(), TIMEOUT)
-                .join();
+                .call(new Address(name, Role.LOG), Lane.CONTROL, new MemberStatusRequest(Map.of()), TIMEOUT)
+                .join()
+                .status();
         return await().ignoreExceptions().until(request, Objects::nonNull);
     }
 

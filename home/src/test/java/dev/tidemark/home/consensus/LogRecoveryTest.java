@@ -9,7 +9,9 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
+import dev.tidemark.home.consensus.MemberStatus.MemberStatusResponse;
 import dev.tidemark.transport.RoleContext;
+import dev.tidemark.transport.simulation.SimulatedDisk;
 import dev.tidemark.transport.simulation.SimulatedNetwork;
 import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
@@ -154,7 +156,12 @@ class LogRecoveryTest {
         }
 
         List<Object> startRecovery(int node, boolean forced) {
-            LogRecovery.startRounds(Objects.requireNonNull(contexts.get(node)), forced, null, this);
+            LogRecovery.startRounds(
+                    Objects.requireNonNull(contexts.get(node)),
+                    new MemberIncarnations(new SimulatedDisk()),
+                    forced,
+                    null,
+                    this);
             return runRounds();
         }
 
@@ -175,7 +182,7 @@ class LogRecoveryTest {
         }
 
         @Override
-        public void resumeMember(Floors floors) {
+        public void resumeMember(long incarnation, Floors floors) {
             decisions.add(floors);
         }
 
@@ -188,7 +195,7 @@ class LogRecoveryTest {
                     if (node == 2) {
                         afterAnswerOfNode2.run();
                     }
-                    return CompletableFuture.completedFuture(answer);
+                    return CompletableFuture.completedFuture(new MemberStatusResponse(answer, Map.of()));
                 });
             }
         }

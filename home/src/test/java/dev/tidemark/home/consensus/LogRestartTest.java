@@ -16,6 +16,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts with old and empty disks. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -192,6 +193,41 @@ class LogRestartTest {
                     && cluster.getStatus(lagging).activity() != Activity.INACTIVE);
 
             assertRemainsTrue(() -> cluster.findLeader().isEmpty());
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
+
+    /** The witness on the first machine lacks the writes that the node has acknowledged on the second. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsTheWitnessOfAnEarlierMachine(boolean peerWiped, @TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.hasWitnesses = true;
+            cluster.startAll();
+            cluster.assertConverged();
+            cluster.killNode("log0");
+            cluster.copyDisk("log0", "first-disk");
+            cluster.copyDisk("log0-witness", "first-witness");
+            cluster.wipeDisk("log0-witness");
+            cluster.startAll();
+            if (peerWiped) {
+                cluster.killNode("log1");
+                cluster.wipeDisk("log1");
+                cluster.startAll();
+            }
+            cluster.assertConverged();
+            cluster.killNode("log1");
+            cluster.writeValues(100, 8);
+            cluster.killAll();
+
+            cluster.copyDisk("first-disk", "log0");
+            cluster.copyDisk("first-witness", "log0-witness");
+            cluster.startNode("log0");
+            cluster.startNode("log1");
+            await().until(() -> cluster.getStatus("log1").activity() != Activity.INACTIVE);
+            assertRemainsTrue(() -> cluster.getStatus("log0").activity() == Activity.INACTIVE);
+
             cluster.startAll();
             cluster.assertConverged();
         }

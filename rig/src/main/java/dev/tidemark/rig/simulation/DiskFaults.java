@@ -1,12 +1,14 @@
 package dev.tidemark.rig.simulation;
 
 import dev.tidemark.core.config.Role;
+import dev.tidemark.transport.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,9 +21,13 @@ final class DiskFaults {
         OLD
     }
 
+    /** What a node leaves on a machine from which it moves. */
+    private record Machine(NodeDisks disks, SimulatedDisk witnessDisk) {}
+
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final Map<String, NodeDisks> backups = new HashMap<>();
+    private final Map<String, Machine> earlierMachines = new HashMap<>();
     private final Map<String, RegisterLoss> registerLosses = new HashMap<>();
     private final Set<String> reservedRegions = new HashSet<>();
 
@@ -34,9 +40,15 @@ final class DiskFaults {
         backups.put(node.getSpec().name(), node.getDisks().copyAfterPowerLoss(random));
     }
 
+    /** To the node, a power loss equals a move to another machine, so it may later return to the earlier one. */
     void cutPower(SimulatedNode node) {
-        node.clearWitness();
-        node.killProcess(node.getDisks().copyAfterPowerLoss(random));
+        NodeDisks remainingDisks = node.getDisks().copyAfterPowerLoss(random);
+        // The remaining disks hold only synced data, so any generator copies them exactly.
+        earlierMachines.put(
+                node.getSpec().name(),
+                new Machine(remainingDisks.copyAfterPowerLoss(new SplittableRandom(0)), node.getWitnessDisk()));
+        node.setWitnessDisk(new SimulatedDisk());
+        node.killProcess(remainingDisks);
     }
 
     /** Kills the process and empties its disks, if the limit allows it. */
@@ -46,10 +58,15 @@ final class DiskFaults {
         }
     }
 
-    /** Kills the process and restores its backup, if the limit allows it. */
+    /** Kills the process and restores its backup, if the limit allows it. A relay that has a witness again since a power loss returns to its earlier machine instead, whose witness matches the old disk. */
     void restoreBackup(SimulatedNode node) {
         NodeDisks backup = backups.get(node.getSpec().name());
         if (backup != null && tryLoseRegister(node, RegisterLoss.OLD)) {
+            Machine earlierMachine = earlierMachines.remove(node.getSpec().name());
+            if (earlierMachine != null && !node.getWitnessDisk().listFiles().isEmpty()) {
+                backup = earlierMachine.disks();
+                node.setWitnessDisk(earlierMachine.witnessDisk());
+            }
             node.killProcess(backup.copyAfterPowerLoss(random));
         }
     }

@@ -85,9 +85,13 @@ final class SimulatedNode {
         return Optional.ofNullable(gateway);
     }
 
-    /** Empties the shared memory, as a reboot does. */
-    void clearWitness() {
-        witnessDisk = new SimulatedDisk();
+    SimulatedDisk getWitnessDisk() {
+        return witnessDisk;
+    }
+
+    /** Replaces the shared memory of the next process, as a reboot or a move to another machine does. */
+    void setWitnessDisk(SimulatedDisk newWitnessDisk) {
+        witnessDisk = newWitnessDisk;
     }
 
     /** Kills the process. The next one starts on {@code remainingDisks}. */

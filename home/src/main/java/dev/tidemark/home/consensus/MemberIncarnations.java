@@ -1,0 +1,57 @@
+package dev.tidemark.home.consensus;
+
+import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.runtime.StateFile;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the highest known incarnation number of each log node. A node takes a new number for each new {@link
+ * MemberWitness}, so a witness with a lower number is one that the node has left on another machine. Every status request
+ * and every answer carries the numbers. A change throws {@link UncheckedIOException} if it cannot be stored. Thread-safe.
+ */
+final class MemberIncarnations {
+    record StoredIncarnations(Map<String, Long> numbersByNode) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(MemberIncarnations.class);
+    private static final int FORMAT_VERSION = 1;
+
+    private final StateFile<StoredIncarnations> file;
+    private Map<String, Long> numbersByNode = Map.of();
+
+    MemberIncarnations(Disk disk) {
+        file = new StateFile<>(disk, "incarnations", FORMAT_VERSION, StoredIncarnations.class);
+        try {
+            numbersByNode =
+                    file.readValue().map(StoredIncarnations::numbersByNode).orElse(Map.of());
+        } catch (UncheckedIOException e) {
+            // An unreadable file is no worse than an old disk, which every start assumes.
+            LOG.error("{}; recovering it from the other log nodes", e.getMessage());
+        }
+    }
+
+    synchronized Map<String, Long> getNumbers() {
+        return numbersByNode;
+    }
+
+    synchronized long getNumber(String node) {
+        return getNumbers().getOrDefault(node, 0L);
+    }
+
+    synchronized long incrementNumber(String node) {
+        raiseNumbers(Map.of(node, getNumber(node) + 1));
+        return getNumber(node);
+    }
+
+    synchronized void raiseNumbers(Map<String, Long> otherNumbers) {
+        Map<String, Long> merged = new TreeMap<>(getNumbers());
+        otherNumbers.forEach((node, number) -> merged.merge(node, number, Math::max));
+        if (!merged.equals(numbersByNode)) {
+            file.writeValue(new StoredIncarnations(merged));
+            numbersByNode = Map.copyOf(merged);
+        }
+    }
+}
