@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,6 +36,11 @@ class MembershipIT {
     private static final String INDEX = "listings";
     private static final String REMOTE = "us-west";
 
+    /** The jars that {@code .ci/build-previous-release} has built, or empty. */
+    private static final String PREVIOUS_CLASS_PATH = Optional.ofNullable(System.getenv("TIDEMARK_PREVIOUS_HOME"))
+            .map(directory -> Path.of(directory, "lib", "*").toAbsolutePath().toString())
+            .orElse("");
+
     private static TestCluster cluster;
     private static LocalCluster processes;
     private static CheckedLoad load;
@@ -43,7 +49,8 @@ class MembershipIT {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = TestCluster.start("membership", LocalClusterSpec.builder().regionCount(2));
+        cluster = TestCluster.start(
+                "membership", LocalClusterSpec.builder().regionCount(2).initialClassPath(PREVIOUS_CLASS_PATH));
         processes = cluster.getProcesses();
         configFile = processes.getDirectory().resolve("cluster.yaml");
         initialConfig = Files.readString(configFile);
@@ -63,6 +70,29 @@ class MembershipIT {
                 CheckedLoad runningLoad = load) {
             runningLoad.stopAndVerify();
         }
+    }
+
+    /** The order of the nodes leaves both builds in each region during the rebuild. */
+    @Test
+    @Order(0)
+    void upgradesEveryNodeInTurnFromThePreviousRelease() throws IOException {
+        if (PREVIOUS_CLASS_PATH.isEmpty()) {
+            System.err.println("TIDEMARK_PREVIOUS_HOME is not set: the rolling upgrade starts from the current build");
+        }
+        assertPreviousReleaseNodeCount(6);
+        ModelIndex mixedIndex = new ModelIndex(cluster, "mixed");
+        List.of("us-east-1", "us-west-2", "us-east-2").forEach(MembershipIT::restartNode);
+
+        assertPreviousReleaseNodeCount(3);
+        runCommand("rebuild --index mixed --shards 3 --source home", getUrlOption());
+        mixedIndex.changeDocuments(5);
+        mixedIndex.verifyRegions();
+        List.of("us-west-1", "us-east-3", "us-west-3").forEach(MembershipIT::restartNode);
+
+        assertPreviousReleaseNodeCount(0);
+        mixedIndex.verifyRegions();
+        cluster.verifyReplicas(INDEX);
+        cluster.execute(HOME, "DELETE", "/mixed", "");
     }
 
     @Test
@@ -169,12 +199,22 @@ class MembershipIT {
         String currentConfig = Files.readString(configFile);
         for (NodeSpec node : processes.getTopology().nodes()) {
             Files.writeString(configFile, initialConfig.contains(node.name()) ? initialConfig : currentConfig);
-            runLocalCommand("stop " + node.name());
-            runLocalCommand("start " + node.name());
-            processes.awaitGreen(TIMEOUT);
-            assertThat(load.drainFailures())
-                    .as("during the restart of %s", node.name())
-                    .isEmpty();
+            restartNode(node.name());
+        }
+    }
+
+    private static void restartNode(String node) {
+        runLocalCommand("stop " + node);
+        runLocalCommand("start " + node);
+        processes.awaitGreen(TIMEOUT);
+        assertThat(load.drainFailures()).as("during the restart of %s", node).isEmpty();
+    }
+
+    private static void assertPreviousReleaseNodeCount(int expectedCount) {
+        if (!PREVIOUS_CLASS_PATH.isEmpty()) {
+            assertThat(ProcessHandle.current().descendants().flatMap(process -> process.info().commandLine().stream()))
+                    .filteredOn(commandLine -> commandLine.contains(PREVIOUS_CLASS_PATH))
+                    .hasSize(expectedCount);
         }
     }
 

@@ -110,7 +110,7 @@ final class ClusterLauncher {
             if (spec.sharesProcess() && !node.region().equals(spec.listRegions().getLast())) {
                 sharedNodes.add(node.name());
             } else {
-                launchNode(directory, node.name());
+                launchNode(directory, node.name(), spec.initialClassPath());
             }
         }
         if (sharedNodes.isEmpty()) {
@@ -131,10 +131,18 @@ final class ClusterLauncher {
     }
 
     static ClusterProcess launchNode(ClusterDirectory directory, String name) {
+        return launchNode(directory, name, "");
+    }
+
+    /** An empty {@code classPath} means that of this process. */
+    private static ClusterProcess launchNode(ClusterDirectory directory, String name, String classPath) {
         if (directory.isSecure()) {
             issueCredentials(directory, directory.readState().clusterId(), List.of(name));
         }
         List<String> arguments = new ArrayList<>(directory.readState().javaOptions());
+        if (!classPath.isEmpty()) {
+            arguments.addAll(List.of("-cp", classPath));
+        }
         arguments.addAll(List.of(NODE_MAIN_CLASS, "node", "--name", name));
         arguments.addAll(List.of("--config", directory.getConfigFile().toString()));
         arguments.addAll(List.of("--data-dir", directory.getDataDirectory(name).toString()));

@@ -19,6 +19,7 @@ import java.util.TreeMap;
  * @param enablesAssertions whether the nodes check Java assertions, including Lucene's
  * @param firstPort the first port of a new cluster; 0 selects a free block
  * @param stopsWithParent whether the cluster stops when the process that started it ends, however it ends
+ * @param initialClassPath if not empty, the class path of another build, which runs each node until its first restart
  */
 public record LocalClusterSpec(
         int regionCount,
@@ -33,7 +34,8 @@ public record LocalClusterSpec(
         boolean enablesAssertions,
         Map<String, String> settings,
         int firstPort,
-        boolean stopsWithParent) {
+        boolean stopsWithParent,
+        String initialClassPath) {
     /** The first is the home region. */
     static final List<String> REGION_NAMES = List.of("us-east", "us-west", "eu", "ap", "au", "sa", "af", "me");
 
@@ -92,6 +94,7 @@ public record LocalClusterSpec(
         private boolean enablesAssertions;
         private int firstPort;
         private boolean stopsWithParent = true;
+        private String initialClassPath = "";
 
         private Builder() {}
 
@@ -167,6 +170,11 @@ public record LocalClusterSpec(
             return this;
         }
 
+        public Builder initialClassPath(String classPath) {
+            initialClassPath = classPath;
+            return this;
+        }
+
         public LocalClusterSpec build() {
             int copyCount = new Settings(settings).get(CoreSettings.DEFAULT_REPLICA_COUNT) + 1;
             return new LocalClusterSpec(
@@ -182,7 +190,8 @@ public record LocalClusterSpec(
                     enablesAssertions,
                     Map.copyOf(settings),
                     firstPort,
-                    stopsWithParent);
+                    stopsWithParent,
+                    initialClassPath);
         }
     }
 }
