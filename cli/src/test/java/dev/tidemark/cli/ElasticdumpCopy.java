@@ -67,7 +67,9 @@ final class ElasticdumpCopy {
 
     private static List<JsonNode> listDocuments(Server server, String index) throws IOException {
         return server.target()
-                .execute(RestRequest.create("GET", "/" + index + "/_search?sort=_id&size=" + PAGE_SIZE))
+                .executeWithRetries(
+                        RestRequest.create("GET", "/" + index + "/_search?sort=_id&size=" + PAGE_SIZE),
+                        TestCluster.TIMEOUT)
                 .requireJson()
                 .at("/hits/hits")
                 .valueStream()

@@ -249,8 +249,7 @@ public final class GeneratedComparison {
 
     private ComparedResponses sendRequests(String method, String endpoint, ObjectNode oracleBody, ObjectNode body) {
         String path = "/" + indexName + endpoint;
-        RestResponse actual =
-                tidemark.send(RestRequest.create(method, path, body)).join();
+        RestResponse actual = ReadRetries.executeRequest(tidemark, RestRequest.create(method, path, body));
         RestResponse expected = KnownDifferences.exhaustsOpenSearch(body, actual)
                 ? null
                 : oracle.send(RestRequest.create(method, path, oracleBody).withTimeout(ORACLE_TIMEOUT))
