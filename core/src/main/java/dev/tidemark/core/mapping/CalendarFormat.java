@@ -49,6 +49,14 @@ final class CalendarFormat implements DateFormat.Alternative {
             Map.entry("basic_date_time", "uuuuMMdd'T'HHmmss.SSSXX"),
             Map.entry("basic_date_time_no_millis", "uuuuMMdd'T'HHmmssXX"));
 
+    /** In the other named formats that separate the month and the day, those are optional. */
+    private static final List<String> COMPLETE_DATE_FORMATS = List.of(
+            "year_month_day",
+            "strict_date",
+            "strict_date_hour",
+            "strict_date_hour_minute",
+            "strict_date_hour_minute_second");
+
     /** No field of this time has its default value, so parsing it shows each field that a pattern loses. */
     private static final ZonedDateTime SAMPLE_TIME = ZonedDateTime.parse("2021-11-20T21:47:38.123Z");
 
@@ -247,15 +255,18 @@ final class CalendarFormat implements DateFormat.Alternative {
         boolean optionalSeconds = printedPattern.equals(ISO_PATTERN) || hasOptionalSecondsAndZone();
         String pattern =
                 printedPattern.replace("X", "").replace(".SSS", "").replace(":ss", optionalSeconds ? "[:ss[" : ":ss");
-        DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+        if (!COMPLETE_DATE_FORMATS.contains(name)) {
+            pattern = pattern.replace("-MM-dd", "[-MM[-dd]]");
+        }
+        DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder();
+        if (printedPattern.equals(ISO_PATTERN)) {
+            builder.parseCaseInsensitive();
+        }
         if (name.startsWith("strict_") || name.startsWith("basic_")) {
             builder.appendPattern(pattern);
         } else {
             builder.appendValue(ChronoField.YEAR, 1, MAX_YEAR_WIDTH, SignStyle.NORMAL)
-                    .appendPattern(
-                            name.equals("date")
-                                    ? "[-M[-d]]"
-                                    : pattern.substring("uuuu".length()).replaceAll("([MdHms])\\1", "$1"));
+                    .appendPattern(pattern.substring("uuuu".length()).replaceAll("([MdHms])\\1", "$1"));
         }
         if (printedPattern.contains(".SSS")) {
             builder.appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, true);

@@ -43,6 +43,8 @@ class DateFormatTest {
     @CsvSource({
         "date, 2024-3-5, 2024-03-05T00:00:00Z",
         "date, 2024-03, 2024-03-01T00:00:00Z",
+        "strict_year_month_day, 2024-03, 2024-03-01T00:00:00Z",
+        "date_hour, 2024-3T6, 2024-03-01T06:00:00Z",
         "date_time, 2024-3-5T6:07+01:00, 2024-03-05T05:07:00Z",
         "date_time_no_millis, 2024-3-5T6:7:8Z, 2024-03-05T06:07:08Z",
         "strict_date_hour_minute_second_millis, 2024-03-05T06:07:08.1, 2024-03-05T06:07:08.100Z",

@@ -1,13 +1,18 @@
 package dev.tidemark.gateway.search;
 
-import static dev.tidemark.gateway.search.SubSearches.addFilters;
-import static dev.tidemark.gateway.search.SubSearches.createExistsQuery;
-import static dev.tidemark.gateway.search.SubSearches.createQuery;
-import static dev.tidemark.gateway.search.SubSearches.negateQuery;
+import static dev.tidemark.index.search.query.JsonQueries.addFilters;
+import static dev.tidemark.index.search.query.JsonQueries.createExistsQuery;
+import static dev.tidemark.index.search.query.JsonQueries.createKeyQuery;
+import static dev.tidemark.index.search.query.JsonQueries.createQuery;
+import static dev.tidemark.index.search.query.JsonQueries.negateQuery;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.KeywordMapping;
+import dev.tidemark.core.mapping.NumericMapping;
+import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.SearchDefinition;
 import dev.tidemark.index.search.SourceFilter;
 import java.util.ArrayList;
@@ -15,8 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -46,7 +51,7 @@ final class CollapsedSearch {
         innerHits = reader.listNodes("inner_hits");
         reader.getInt("max_concurrent_group_searches", 1, 1, Integer.MAX_VALUE);
         reader.rejectUnreadKeys();
-        if (!TopHitsSearches.hasExactKeys(searches.getSchema().resolveField(fieldName))) {
+        if (!hasExactKeys(searches.getSchema().resolveField(fieldName))) {
             throw reader.createError("needs a keyword or numeric [field] with doc values, got [" + fieldName + "]");
         }
         if (definition.searchAfter() != null || definition.from() + definition.size() > MAX_GROUP_COUNT) {
@@ -54,6 +59,16 @@ final class CollapsedSearch {
         }
         innerHits.forEach(options -> TopHitsSearches.checkOptions(searches, "inner_hits", options));
         TopHitsSearches.checkSearchCount((long) definition.size() * innerHits.size());
+    }
+
+    /** Returns whether a {@code term} query finds exactly the documents that a response shows with a value of {@code field}. */
+    private static boolean hasExactKeys(@Nullable FieldMapping field) {
+        return field != null
+                && field.hasDocValues()
+                && (field instanceof KeywordMapping
+                        || (field instanceof NumericMapping numeric
+                                && numeric.getType() != NumericType.DATE
+                                && numeric.getType() != NumericType.BOOLEAN));
     }
 
     CompletableFuture<ObjectNode> executeSearch() {
@@ -96,10 +111,9 @@ final class CollapsedSearch {
             return CompletableFuture.completedFuture(
                     bestHits.values().stream().skip(definition.from()).toList());
         }
-        ArrayNode values =
-                Json.MAPPER.createArrayNode().addAll(bestHits.keySet()).removeNulls();
-        List<JsonNode> filters =
-                new ArrayList<>(List.of(negateQuery(createQuery("terms", createQuery(fieldName, values)))));
+        List<JsonNode> values =
+                bestHits.keySet().stream().filter(key -> !key.isNull()).toList();
+        List<JsonNode> filters = new ArrayList<>(List.of(negateQuery(createKeyQuery(fieldName, values))));
         if (values.size() < bestHits.size()) {
             filters.add(createExistsQuery(fieldName));
         }
@@ -129,7 +143,7 @@ final class CollapsedSearch {
             List<JsonNode> filters = new ArrayList<>(List.of(
                     key.isNull()
                             ? negateQuery(createExistsQuery(fieldName))
-                            : createQuery("term", createQuery(fieldName, key))));
+                            : createKeyQuery(fieldName, List.of(key))));
             if (definition.postFilter() != null) {
                 filters.add(definition.postFilter());
             }

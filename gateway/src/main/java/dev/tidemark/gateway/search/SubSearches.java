@@ -117,29 +117,6 @@ record SubSearches(
                         task.getWorkers());
     }
 
-    /** Returns a {@code bool} query that scores by {@code query}, or all documents alike if that is null. */
-    static ObjectNode addFilters(@Nullable JsonNode query, List<JsonNode> filters) {
-        ObjectNode result = Json.MAPPER.createObjectNode();
-        ObjectNode clauses = result.putObject("bool");
-        clauses.set(
-                "must",
-                query == null || query.isNull() ? createQuery("match_all", Json.MAPPER.createObjectNode()) : query);
-        clauses.putArray("filter").addAll(filters);
-        return result;
-    }
-
-    static ObjectNode createQuery(String type, JsonNode body) {
-        return Json.MAPPER.createObjectNode().set(type, body);
-    }
-
-    static ObjectNode negateQuery(JsonNode query) {
-        return createQuery("bool", createQuery("must_not", query));
-    }
-
-    static ObjectNode createExistsQuery(String fieldName) {
-        return createQuery("exists", Json.MAPPER.createObjectNode().put("field", fieldName));
-    }
-
     private static ObjectNode readObject(JsonParser parser, byte[] json) {
         ObjectNode object = Json.MAPPER.createObjectNode();
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {

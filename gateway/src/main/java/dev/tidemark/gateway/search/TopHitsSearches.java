@@ -1,18 +1,15 @@
 package dev.tidemark.gateway.search;
 
-import static dev.tidemark.gateway.search.SubSearches.addFilters;
-import static dev.tidemark.gateway.search.SubSearches.createQuery;
+import static dev.tidemark.index.search.query.JsonQueries.addFilters;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.mapping.FieldMapping;
-import dev.tidemark.core.mapping.KeywordMapping;
-import dev.tidemark.core.mapping.NumericMapping;
-import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.SearchDefinition;
+import dev.tidemark.index.search.aggregation.Aggregation;
+import dev.tidemark.index.search.aggregation.AggregationParser;
+import dev.tidemark.index.search.aggregation.BucketAggregation;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -81,32 +78,12 @@ final class TopHitsSearches {
         return copy;
     }
 
-    /** Returns whether a {@code term} query finds exactly the documents that a response shows with a value of {@code field}. */
-    static boolean hasExactKeys(@Nullable FieldMapping field) {
-        return field != null
-                && field.hasDocValues()
-                && (field instanceof KeywordMapping
-                        || (field instanceof NumericMapping numeric
-                                && numeric.getType() != NumericType.DATE
-                                && numeric.getType() != NumericType.BOOLEAN));
-    }
-
     private void checkDefinitions(JsonNode parent) {
         getChildren(parent).forEachEntry((name, child) -> {
             if (child.has("top_hits")) {
                 new JsonObjectReader(child, name, "parsing_exception").getOnlyUnreadKey("aggregation type");
                 checkOptions(searches, "top_hits", child.get("top_hits"));
-            } else if (hasTopHits(child)) {
-                JsonNode terms = child.path("terms");
-                boolean exactTerms = terms.path("field").isString()
-                        && !terms.has("missing")
-                        && hasExactKeys(searches.getSchema()
-                                .resolveField(terms.get("field").asString()));
-                if (!exactTerms && !child.has("filter") && !child.has("global")) {
-                    throw ApiException.illegalArgument(
-                            "[top_hits] is not supported below the aggregation [" + name
-                                    + "]; expected [filter], [global], or [terms] of a keyword or numeric field without [missing]");
-                }
+            } else {
                 checkDefinitions(child);
             }
         });
@@ -167,46 +144,54 @@ final class TopHitsSearches {
     CompletableFuture<ObjectNode> addTopHits(ObjectNode response) {
         ObjectNode body = searches.parent().body();
         if (hasTopHits(body)) {
+            JsonObjectReader reader = new JsonObjectReader(removeTopHits(body), "search", "parsing_exception");
+            AggregationParser parser = new AggregationParser(
+                    searches.getSchema(),
+                    searches.limits().maxNestingDepth(),
+                    searches.task().getNowMillis());
             findTargets(
                     body,
+                    parser.parseAggregations(reader, 0),
                     response.withObjectProperty("aggregations"),
-                    addFilters(
-                            SearchDefinition.readQuery(new JsonObjectReader(body, "search", "parsing_exception")),
-                            List.of()));
+                    addFilters(SearchDefinition.readQuery(reader), List.of()));
         }
         return fillTargets(searches, targets).thenApply(_ -> response);
     }
 
-    /** {@code query} matches the documents of {@code bucket}, which is a result of {@code parent}. */
-    private void findTargets(JsonNode parent, ObjectNode bucket, JsonNode query) {
+    /** {@code query} matches the documents of {@code bucket}, which is a result of {@code parent} and has those of {@code aggregations}. */
+    private void findTargets(JsonNode parent, List<Aggregation> aggregations, ObjectNode bucket, JsonNode query) {
         boolean typedKeys = searches.parent().typedKeys();
-        Map<String, JsonNode> results = new HashMap<>();
-        bucket.forEachEntry(
-                (key, result) -> results.put(typedKeys ? key.substring(key.indexOf('#') + 1) : key, result));
+        for (Aggregation aggregation : aggregations) {
+            JsonNode child = getChildren(parent).get(aggregation.getResultName(false));
+            if (aggregation instanceof BucketAggregation grouping && hasTopHits(child)) {
+                grouping.visitBuckets(
+                        bucket.withObjectProperty(aggregation.getResultName(typedKeys)),
+                        (inner, filter) -> findTargets(
+                                child,
+                                grouping.getChildren(),
+                                inner,
+                                addFilters(grouping.isGlobal() ? null : query, List.of(filter))));
+            }
+        }
         getChildren(parent).forEachEntry((name, child) -> {
             if (child.has("top_hits")) {
-                targets.add(new Target(
-                        child.get("top_hits"), query, bucket.putObject(typedKeys ? "top_hits#" + name : name)));
-                checkSearchCount(targets.size());
-            } else if (hasTopHits(child) && results.get(name) instanceof ObjectNode result) {
-                if (child.has("terms")) {
-                    String fieldName = child.at("/terms/field").asString();
-                    result.get("buckets")
-                            .forEach(group -> findTargets(
-                                    child,
-                                    (ObjectNode) group,
-                                    addFilters(
-                                            query,
-                                            List.of(createQuery("term", createQuery(fieldName, group.get("key")))))));
+                ObjectNode result = bucket.putObject(typedKeys ? "top_hits#" + name : name);
+                if (bucket.path("doc_count").asLong(1) == 0) {
+                    result.set("hits", createEmptyHits());
                 } else {
-                    findTargets(
-                            child,
-                            result,
-                            child.has("global")
-                                    ? addFilters(null, List.of())
-                                    : addFilters(query, List.of(child.get("filter"))));
+                    targets.add(new Target(child.get("top_hits"), query, result));
+                    checkSearchCount(targets.size());
                 }
             }
         });
+    }
+
+    private ObjectNode createEmptyHits() {
+        ObjectNode hits = Json.MAPPER.createObjectNode().put("total", 0);
+        if (!searches.parent().totalAsInteger()) {
+            hits.putObject("total").put("value", 0).put("relation", "eq");
+        }
+        hits.putNull("max_score").putArray("hits");
+        return hits;
     }
 }

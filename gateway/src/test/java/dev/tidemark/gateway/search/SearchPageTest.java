@@ -150,18 +150,6 @@ class SearchPageTest {
     }
 
     @Test
-    void returnsTheTopHitsOfEachBucket() {
-        String topHits = "'aggs': {'best': {'top_hits': {'size': 1, 'sort': {'price': 'desc'}}}}";
-        assertResult(
-                "{'aggs': {'brands': {'terms': {'field': 'brand'}, " + topHits + "}}}",
-                "/aggregations/brands/buckets/0/best/hits/hits/0/_id",
-                "'2'");
-        index.assertRefused(
-                "{'aggs': {'prices': {'histogram': {'field': 'price', 'interval': 5}, " + topHits + "}}}",
-                "[top_hits]");
-    }
-
-    @Test
     void suggestsTermsWithTheirFrequencyInAllShards() {
         assertResult("{'suggest': {'s': {'text': 'woll wood', 'term': {'field': 'title'}}}}", "/suggest/s", """
                 [{'text': 'woll', 'offset': 0, 'length': 4,

@@ -21,6 +21,10 @@ public abstract sealed class Aggregation permits MetricAggregation, CountAggrega
         return false;
     }
 
+    public final String getResultName(boolean typedKeys) {
+        return typedKeys ? getTypeName() + "#" + name : name;
+    }
+
     /** Returns the prefix of the result's name under {@code typed_keys}. */
     abstract String getTypeName();
 

@@ -23,7 +23,7 @@ public final class AggregationParser {
     private static final int MAX_AGGREGATION_COUNT = 1024;
 
     /** No document has a value in this field, which stands for an unmapped one. */
-    private static final String ABSENT_FIELD = "_ignored";
+    static final String ABSENT_FIELD = "_ignored";
 
     private final Schema schema;
     private final int maxDepth;

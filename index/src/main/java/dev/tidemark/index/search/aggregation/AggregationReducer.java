@@ -42,8 +42,7 @@ public final class AggregationReducer {
 
     void writeAggregation(Aggregation aggregation, PartialRows partials) {
         if (exact) {
-            generator.writeObjectPropertyStart(
-                    typedKeys ? aggregation.getTypeName() + "#" + aggregation.name : aggregation.name);
+            generator.writeObjectPropertyStart(aggregation.getResultName(typedKeys));
             aggregation.writeResult(partials, this);
             generator.writeEndObject();
         }

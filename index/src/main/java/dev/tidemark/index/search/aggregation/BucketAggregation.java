@@ -1,15 +1,20 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.query.JsonQueries;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** An aggregation that groups documents by key, with sub-aggregations in each group. */
-abstract sealed class BucketAggregation extends Aggregation
+public abstract sealed class BucketAggregation extends Aggregation
         permits TermsAggregation,
                 RangeAggregation,
                 HistogramAggregation,
@@ -37,12 +42,40 @@ abstract sealed class BucketAggregation extends Aggregation
     /** The buckets that a node exports within one parent bucket. See {@link PartialAggregate} for the counts. */
     record Selection(int[] ordinals, long omittedDocCount, long maxOmittedCount) {}
 
+    /** A bucket of a response: its index among its siblings, and its property name if they are keyed. */
+    record ResultBucket(int index, @Nullable String name, ObjectNode json) {}
+
     BucketAggregation(String name, List<Aggregation> children) {
         super(name);
         this.children = children;
     }
 
+    public final List<Aggregation> getChildren() {
+        return children;
+    }
+
     abstract KeySource createKeySource(KeySources sources);
+
+    /** Returns a query of the DSL that matches the documents of {@code bucket} among those of its parent. */
+    abstract JsonNode createBucketFilter(ResultBucket bucket);
+
+    /** Gives {@code visitor} each bucket of {@code result}, which this aggregation has written, with its {@link #createBucketFilter filter}. */
+    public final void visitBuckets(ObjectNode result, BiConsumer<ObjectNode, JsonNode> visitor) {
+        List<ResultBucket> buckets = new ArrayList<>();
+        if (this instanceof SingleBucketAggregation) {
+            buckets.add(new ResultBucket(0, null, result));
+        } else if (result.get("buckets") instanceof ObjectNode keyed) {
+            keyed.forEachEntry((key, json) -> buckets.add(new ResultBucket(buckets.size(), key, (ObjectNode) json)));
+        } else {
+            result.get("buckets")
+                    .forEach(json -> buckets.add(new ResultBucket(buckets.size(), null, (ObjectNode) json)));
+        }
+        for (ResultBucket bucket : buckets) {
+            boolean empty = bucket.json().get("doc_count").asLong() == 0;
+            visitor.accept(
+                    bucket.json(), empty ? JsonQueries.createDisjunction(List.of()) : createBucketFilter(bucket));
+        }
+    }
 
     @Override
     final boolean isCacheable() {

@@ -68,6 +68,18 @@ final class DateHistogramAggregation extends BucketAggregation {
     }
 
     @Override
+    JsonNode createBucketFilter(ResultBucket bucket) {
+        long start = bucket.json().get("key").asLong();
+        long[] boundaries = rounding.listMonotonicBoundaries(start);
+        ValueFilter filter = new ValueFilter(input);
+        for (int i = 1; i < boundaries.length; i++) {
+            filter.addEqualValues(
+                    boundaries[i - 1], boundaries[i] - 1, millis -> Long.compare(rounding.roundDown(millis), start));
+        }
+        return filter.createQuery();
+    }
+
+    @Override
     KeySource createKeySource(KeySources sources) {
         RoundingCache cache = new RoundingCache(rounding);
         return segment -> openSegment(segment, cache);

@@ -11,6 +11,8 @@ import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -101,6 +103,23 @@ record DateRounding(int monthCount, long intervalMillis, long originMillis, long
             probe += (intervalMillis + 1) / 2;
         }
         return roundDown(probe);
+    }
+
+    /**
+     * Returns the boundaries of consecutive periods that cover the bucket at {@code start}, and within which {@link #roundDown} does not leave
+     * that bucket and return to it. That happens if the clocks go back near either end of the bucket.
+     */
+    long[] listMonotonicBoundaries(long start) {
+        long end = findNextStart(start);
+        LongStream transitions = LongStream.of(start, end - DAY_MILLIS)
+                .mapToObj(millis -> rules.nextTransition(Instant.ofEpochMilli(millis - offsetMillis)))
+                .filter(Objects::nonNull)
+                .mapToLong(transition -> transition.getInstant().toEpochMilli() + offsetMillis)
+                .filter(millis -> millis > start && millis < end + DAY_MILLIS);
+        return LongStream.concat(LongStream.of(start, end + DAY_MILLIS), transitions)
+                .distinct()
+                .sorted()
+                .toArray();
     }
 
     private long roundInZone(long millis) {

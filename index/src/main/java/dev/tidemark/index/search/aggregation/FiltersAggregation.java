@@ -2,6 +2,7 @@ package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.query.JsonQueries;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,13 @@ final class FiltersAggregation extends BucketAggregation {
     @Override
     String getTypeName() {
         return "filters";
+    }
+
+    @Override
+    JsonNode createBucketFilter(ResultBucket bucket) {
+        return bucket.index() < filters.size()
+                ? filters.get(bucket.index())
+                : JsonQueries.negateQuery(JsonQueries.createDisjunction(filters));
     }
 
     @Override

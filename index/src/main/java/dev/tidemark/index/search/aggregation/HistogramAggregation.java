@@ -51,8 +51,12 @@ final class HistogramAggregation extends BucketAggregation {
         return bounds;
     }
 
+    private double countIntervals(double value) {
+        return Math.floor((value - offset) / interval);
+    }
+
     private long computeKey(double value) {
-        double key = Math.floor((value - offset) / interval);
+        double key = countIntervals(value);
         if (!(Math.abs(key) < 0x1p62)) {
             throw ApiException.illegalArgument(
                     "[interval] of aggregation [" + name + "] is too small for the value " + value);
@@ -63,6 +67,15 @@ final class HistogramAggregation extends BucketAggregation {
     @Override
     String getTypeName() {
         return "histogram";
+    }
+
+    @Override
+    JsonNode createBucketFilter(ResultBucket bucket) {
+        double start = bucket.json().get("key").asDouble();
+        return new ValueFilter(input)
+                .addEqualValues(Long.MIN_VALUE, Long.MAX_VALUE, value ->
+                        (int) Math.signum(countIntervals(input.type().decodeDouble(value)) * interval + offset - start))
+                .createQuery();
     }
 
     @Override

@@ -12,7 +12,13 @@ import tools.jackson.databind.JsonNode;
 final class RangeAggregation extends BucketAggregation {
     private static final int MAX_RANGE_COUNT = 1024;
 
-    record Range(String key, double from, double to) {}
+    record Range(String key, double from, double to) {
+        /** Returns the highest encoded value that the range contains. */
+        long encodeMaximum(NumericValues values) {
+            long end = values.encodeBound(to);
+            return end == Long.MAX_VALUE && to > 0x1p63 ? end : end - 1;
+        }
+    }
 
     private final String type;
     private final NumericValues input;
@@ -46,6 +52,16 @@ final class RangeAggregation extends BucketAggregation {
     @Override
     String getTypeName() {
         return type;
+    }
+
+    @Override
+    JsonNode createBucketFilter(ResultBucket bucket) {
+        // Of several ranges with one key, a keyed result retains the last.
+        Range range = ranges.get(
+                keyed ? ranges.stream().map(Range::key).toList().lastIndexOf(bucket.name()) : bucket.index());
+        return new ValueFilter(input)
+                .addRange(input.encodeBound(range.from()), range.encodeMaximum(input))
+                .createQuery();
     }
 
     @Override

@@ -40,9 +40,8 @@ final class RangeKeys implements BucketAggregation.KeySource {
         boolean overlaps = false;
         for (int i = 0; i < rangeKeys.length; i++) {
             RangeAggregation.Range range = ranges.get(rangeKeys[i]);
-            long end = input.encodeBound(range.to());
             minima[i] = input.encodeBound(range.from());
-            maxima[i] = end == Long.MAX_VALUE && range.to() > 0x1p63 ? end : end - 1;
+            maxima[i] = range.encodeMaximum(input);
             cumulativeMaxima[i] = i == 0 ? maxima[i] : Math.max(maxima[i], cumulativeMaxima[i - 1]);
             overlaps |= i > 0 && minima[i] <= cumulativeMaxima[i - 1];
         }

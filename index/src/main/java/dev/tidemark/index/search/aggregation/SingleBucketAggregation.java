@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.search.query.JsonQueries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,6 +60,11 @@ public final class SingleBucketAggregation extends BucketAggregation {
             }
         }
         return PartialAggregate.ofSingleBucket(docCount, partials);
+    }
+
+    @Override
+    JsonNode createBucketFilter(ResultBucket bucket) {
+        return JsonQueries.addFilters(filter, List.of());
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.index.search.query.JsonQueries;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -121,6 +123,25 @@ final class TermsAggregation extends BucketAggregation {
     @Override
     String getTypeName() {
         return numericInput == null ? "sterms" : numericInput.type().isFloatingPoint() ? "dterms" : "lterms";
+    }
+
+    @Override
+    JsonNode createBucketFilter(ResultBucket bucket) {
+        JsonNode key = bucket.json().get("key");
+        if (numericInput != null) {
+            long value = numericInput.type().isFloatingPoint()
+                    ? numericInput.type().encodeDouble(key.asDouble())
+                    : key.asLong();
+            return new ValueFilter(numericInput).addRange(value, value).createQuery();
+        }
+        List<JsonNode> alternatives = new ArrayList<>();
+        if (!fieldName.equals(AggregationParser.ABSENT_FIELD)) {
+            alternatives.add(JsonQueries.createKeyQuery(fieldName, List.of(key)));
+        }
+        if (key.asString().equals(missingTerm)) {
+            alternatives.add(ValueFilter.createMissingQuery(fieldName));
+        }
+        return JsonQueries.createDisjunction(alternatives);
     }
 
     @Override

@@ -107,6 +107,20 @@ final class FieldQueries {
         return new ConstantScoreQuery(disjunction.build());
     }
 
+    /** Like {@link #createTermsQuery}, for {@code keys} that a keyword's normalizer has already produced. */
+    Query createKeyQuery(FieldMapping field, List<String> keys) {
+        checkSearchable(field);
+        if (!(field instanceof KeywordMapping)) {
+            return keys.size() == 1 ? createTermQuery(field, keys.getFirst()) : createTermsQuery(field, keys);
+        }
+        return keys.size() == 1 && field.isIndexed()
+                ? new ConstantScoreQuery(new TermQuery(new Term(field.getName(), keys.getFirst())))
+                : new TermInSetQuery(
+                        selectRewriteMethod(field),
+                        field.getName(),
+                        keys.stream().map(BytesRef::new).toList());
+    }
+
     Query createPrefixQuery(FieldMapping field, String prefix) {
         checkSearchable(field);
         if (!hasStringTerms(field)) {

@@ -241,6 +241,7 @@ public final class QueryParser {
 
     private Query parseTerms(JsonObjectReader body) {
         body.findNode("boost");
+        boolean normalized = body.getBoolean(JsonQueries.NORMALIZED_KEY, false);
         String name = body.getOnlyUnreadKey("field");
         if (!body.getNode(name).isArray()) {
             throw body.createError("needs an array of values for [" + name + "]; terms lookup is not supported");
@@ -248,7 +249,8 @@ public final class QueryParser {
         List<String> values = listTerms(body, name);
         return name.equals(StoredDocuments.ID_FIELD)
                 ? createIdsQuery(values)
-                : createValueQuery(name, values, fieldQueries::createTermsQuery);
+                : createValueQuery(
+                        name, values, normalized ? fieldQueries::createKeyQuery : fieldQueries::createTermsQuery);
     }
 
     private List<String> listTerms(JsonObjectReader body, String key) {
