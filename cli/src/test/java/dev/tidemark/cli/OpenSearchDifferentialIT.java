@@ -3,9 +3,12 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.cli.differential.DateSpellings;
 import dev.tidemark.cli.differential.DifferenceReport;
 import dev.tidemark.cli.differential.FixedComparison;
 import dev.tidemark.cli.differential.GeneratedComparison;
+import dev.tidemark.cli.differential.ServerPair;
+import dev.tidemark.cli.differential.ShopScenario;
 import dev.tidemark.core.Json;
 import dev.tidemark.rig.audit.DiskFaults;
 import dev.tidemark.rig.client.Credentials;
@@ -104,6 +107,11 @@ class OpenSearchDifferentialIT {
             for (int i = 0; i < FIXED_SEQUENCE_COUNT; i++) {
                 startFixedStep(fixed -> fixed.compareSearches(SEARCH_COUNT_PER_SEQUENCE));
             }
+            // Further indexes can move shards, which would end the scroll of elasticdump.
+            awaitSteps();
+            ServerPair servers = new ServerPair(oracle, tidemark, report);
+            startStep(() -> DateSpellings.compareSpellings(servers));
+            ShopScenario.NAMES.forEach(name -> startStep(() -> ShopScenario.compareSteps(servers, name)));
             while (!batch.isEmpty()) {
                 List<GeneratedComparison> nextBatch = createGeneratedIndexes();
                 batch.forEach(comparison -> startStep(comparison::compareSearches));
@@ -120,6 +128,8 @@ class OpenSearchDifferentialIT {
         assertThat(differences.stream().limit(10))
                 .as("first of %d differences with seed %d; see %s", differences.size(), SEED, reportDirectory)
                 .isEmpty();
+        assertThat(report.listRequestKinds())
+                .contains("generated scroll: completed", "generated point in time: completed");
     }
 
     /** Creates indexes ahead of their searches, so that their first documents are flushed by then. */

@@ -19,7 +19,13 @@ record AggregationFeature(GeneratedIndex index, RandomJson random) implements Se
         // buckets.
         String type = field.hasExtremeValues()
                 ? random.pickOne("min", "max")
-                : random.pickOne("stats", "avg", "sum", "max", field.hasType("keyword") ? "stats" : "min");
+                : random.pickOne(
+                        field.isInteger() ? "extended_stats" : "stats",
+                        "stats",
+                        "avg",
+                        "sum",
+                        "max",
+                        field.hasType("keyword") ? "stats" : "min");
         return createObject(type, createParameters(field));
     }
 

@@ -19,6 +19,13 @@ final class AnalysisGenerator {
                     + "light_russian hungarian light_hungarian turkish arabic greek hindi indonesian czech brazilian "
                     + "bulgarian latvian lithuanian galician minimal_galician irish romanian catalan basque armenian")
             .split(" ", -1));
+    private static final List<String> BUILT_IN_FILTERS =
+            List.of(("lowercase uppercase asciifolding trim elision cjk_width decimal_digit "
+                            + "scandinavian_folding arabic_normalization bengali_normalization german_normalization hindi_normalization "
+                            + "indic_normalization persian_normalization scandinavian_normalization serbian_normalization sorani_normalization "
+                            + "stop unique remove_duplicates reverse apostrophe classic snowball porter_stem kstem keyword_repeat ngram "
+                            + "edge_ngram shingle cjk_bigram word_delimiter word_delimiter_graph flatten_graph")
+                    .split(" ", -1));
     private static final List<String> WORD_SYNONYMS =
             List.of("coat, jacket", "tee => shirt", "silk, wool, leather", "boots => boots, shoes", "red, blue => red");
     private static final List<String> PHRASE_SYNONYMS =
@@ -70,6 +77,26 @@ final class AnalysisGenerator {
 
     String pickNormalizer() {
         return random.pickOne("lowercase", "normalizer" + random.nextInt(ANALYZER_COUNT));
+    }
+
+    /** Returns the components of an {@code _analyze} request, which need no definition in the index. */
+    ObjectNode createInlineChain() {
+        return createObject(
+                "tokenizer",
+                random.pickOne("standard", "whitespace", "letter", "keyword", "thai", "ngram", "edge_ngram"),
+                "char_filter",
+                random.maybe(
+                        25,
+                        List.of(random.pickOne(
+                                "html_strip",
+                                createObject("type", "pattern_replace", "pattern", "o+", "replacement", "0")))),
+                "filter",
+                random.createList(
+                        0,
+                        3,
+                        () -> random.nextBoolean(85)
+                                ? random.pickElement(BUILT_IN_FILTERS)
+                                : createObject("type", "stemmer", "language", random.pickElement(STEMMERS))));
     }
 
     private ObjectNode createAnalyzer(boolean searchOnly) {

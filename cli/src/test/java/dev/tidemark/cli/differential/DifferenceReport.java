@@ -22,6 +22,10 @@ public final class DifferenceReport {
         requestCounts.merge(kind, 1, Integer::sum);
     }
 
+    public synchronized List<String> listRequestKinds() {
+        return List.copyOf(requestCounts.keySet());
+    }
+
     public synchronized void addDifference(String description) {
         differences.add(description);
     }

@@ -76,14 +76,46 @@ public final class GeneratedComparison {
             for (int i = 0; i < SEARCH_COUNT && differenceCount < MAX_DIFFERENCE_COUNT; i++) {
                 comparePages(searches.createSearch());
             }
+            new EndpointComparison(
+                            new ServerPair(oracle, tidemark, report),
+                            indexName,
+                            index,
+                            random,
+                            documentCount,
+                            () -> createAgreedQuery(searches))
+                    .compareEndpoints();
         }
-        if (differenceCount > 0) {
+        if (report.listDifferences().stream().anyMatch(difference -> difference.contains(indexName))) {
             report.writeAttachment(indexName + ".json", index.getDefinition().toString());
             report.writeAttachment(indexName + ".ndjson", bulkLines);
         }
         for (RestTarget target : List.of(oracle, tidemark)) {
             target.execute(RestRequest.create("DELETE", "/" + indexName));
         }
+    }
+
+    /** Returns a valid query for which both systems have the same matches and scores. */
+    private ObjectNode createAgreedQuery(SearchGenerator searches) {
+        // The number of generated candidates does not depend on the responses.
+        for (ObjectNode query : random.createList(4, 4, () -> searches.createQuery(2))) {
+            ComparedResponses responses = sendSearch(createObject(
+                    "query",
+                    query,
+                    "size",
+                    documentCount,
+                    "_source",
+                    false,
+                    "track_scores",
+                    index.isScored(),
+                    "sort",
+                    List.of(createObject(MappingGenerator.UNIQUE_FIELD, "asc"))));
+            recordSearch(responses);
+            if (responses.describeOutcome().equals("answered")
+                    && responses.findDifference().isEmpty()) {
+                return query;
+            }
+        }
+        return createObject("range", createObject(MappingGenerator.GROUP_FIELD, createObject("gt", 0)));
     }
 
     private void loadDocuments() throws IOException {
@@ -182,16 +214,19 @@ public final class GeneratedComparison {
     }
 
     private void comparePages(ObjectNode search) {
-        JsonNode hits = compareSearch(search).at("/hits/hits");
-        while (hits.path(0).has("sort") && random.nextBoolean(35)) {
+        int pageCount = random.pickOne(1, 1, 1, 1, 2, 3);
+        for (int page = 0; page < pageCount; page++) {
+            ComparedResponses responses = sendSearch(search);
+            recordSearch(responses);
+            JsonNode hits = responses.expected().at("/hits/hits");
+            if (!hits.path(0).has("sort")) {
+                return;
+            }
             search.set("search_after", hits.get(hits.size() - 1).get("sort")).remove(List.of("from", "aggs"));
-            hits = compareSearch(search).at("/hits/hits");
         }
     }
 
-    /** Records any difference, and returns the expected response. */
-    private JsonNode compareSearch(ObjectNode search) {
-        ComparedResponses responses = sendSearch(search);
+    private void recordSearch(ComparedResponses responses) {
         String outcome = responses.describeOutcome();
         Optional<String> difference = responses.findDifference();
         if (difference.isPresent()) {
@@ -209,7 +244,6 @@ public final class GeneratedComparison {
                     });
         }
         report.countRequest("generated search: " + outcome);
-        return responses.expected();
     }
 
     private ComparedResponses minimizeSearch(ComparedResponses responses) {

@@ -39,6 +39,8 @@ final class GeneratedIndex {
                 0,
                 "analysis",
                 analysis.getAnalysis());
+        settings.setAll(createObject(
+                "codec", random.maybe(25, "best_compression"), "refresh_interval", random.maybe(25, "30s")));
         if (!scored && random.nextBoolean(60)) {
             settings.setAll(createObject(
                     "sort.field",

@@ -64,6 +64,9 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                     && index.getDefinition().toString().contains("synonym")) {
                 return Optional.of("phrase with synonyms on a field without positions");
             }
+            if (responses.actual().path("error").toString().contains("is requested for more than 256 buckets")) {
+                return Optional.of("top_hits in more than 256 buckets");
+            }
             if (exceedsTermLimitByExpansions(responses)) {
                 return Optional.of("term limit of a phrase prefix with many synonym paths");
             }

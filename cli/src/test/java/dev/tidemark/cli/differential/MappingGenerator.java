@@ -121,10 +121,16 @@ final class MappingGenerator {
                     case "text" -> createTextParameters(!definition.has("index"));
                     case "keyword" ->
                         createObject(
-                                "normalizer", random.maybe(30, analysis.pickNormalizer()),
-                                "ignore_above", random.maybe(20, random.nextInt(12)),
-                                "norms", random.maybe(15, true),
-                                "index_options", random.maybe(15, random.pickOne("docs", "freqs")));
+                                "normalizer",
+                                random.maybe(30, analysis.pickNormalizer()),
+                                "ignore_above",
+                                random.maybe(20, random.nextInt(12)),
+                                "norms",
+                                random.maybe(15, true),
+                                "eager_global_ordinals",
+                                random.maybe(10, false),
+                                "index_options",
+                                random.maybe(15, random.pickOne("docs", "freqs")));
                     case "date" ->
                         createObject(
                                 "format",

@@ -10,10 +10,13 @@ import tools.jackson.databind.node.ObjectNode;
 record ResultPageFeature(GeneratedIndex index, RandomJson random) implements SearchFeature {
     @Override
     public List<Supplier<ObjectNode>> listMetricAggregations() {
-        return List.of(() -> createObject(
-                random.pickOne("cardinality", "value_count"),
-                createObject(
-                        "field", index.pickField(GeneratedField::hasDocValues).name())));
+        return List.of(
+                () -> createObject(
+                        random.pickOne("cardinality", "value_count"),
+                        createObject(
+                                "field",
+                                index.pickField(GeneratedField::hasDocValues).name())),
+                () -> createObject("top_hits", createTopHits()));
     }
 
     @Override

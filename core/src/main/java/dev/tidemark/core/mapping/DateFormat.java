@@ -75,6 +75,11 @@ public final class DateFormat {
         throw new IllegalArgumentException("failed to parse date [" + text + "] with format [" + format + "]");
     }
 
+    boolean acceptsText(String text) {
+        return alternatives.stream()
+                .anyMatch(alternative -> alternative.parseMillis(text, false, ZoneOffset.UTC) != null);
+    }
+
     public String formatMillis(long millis) {
         return formatMillis(millis, ZoneOffset.UTC);
     }

@@ -23,6 +23,7 @@ public abstract sealed class FieldMapping implements Mapping
     private final String typeName;
     private final boolean indexed;
     private final boolean docValues;
+    private final boolean stored;
 
     final List<FieldMapping> multiFields = new ArrayList<>();
 
@@ -34,6 +35,7 @@ public abstract sealed class FieldMapping implements Mapping
         this.typeName = parameters.getString("type");
         this.indexed = parameters.getBoolean("index", true);
         this.docValues = supportsDocValues && parameters.getBoolean("doc_values", true);
+        this.stored = parameters.getBoolean("store", false);
     }
 
     @Override
@@ -51,6 +53,11 @@ public abstract sealed class FieldMapping implements Mapping
 
     public final boolean hasDocValues() {
         return docValues;
+    }
+
+    /** Returns whether the mapping has {@code store: true}. The values are nevertheless only in the source. */
+    public final boolean isDeclaredStored() {
+        return stored;
     }
 
     boolean hasNorms() {

@@ -9,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -20,6 +22,7 @@ final class MappingParser {
     static final Set<String> METADATA_FIELDS = Set.of(
             "_id", "_index", "_source", "_seq_no", "_version", "_routing", "_field_names", "_ignored", "_primary_term");
     private static final int MAX_FIELD_COUNT = 1000;
+    private static final int MAX_TEMPLATE_COUNT = 100;
 
     private final Analyzers analyzers;
     private final int indexingVersion;
@@ -73,22 +76,46 @@ final class MappingParser {
         return normalized;
     }
 
-    ObjectMapping parseRoot(JsonNode mappings) {
+    RootMapping parseRoot(JsonNode mappings) {
         JsonObjectReader reader = new JsonObjectReader(mappings, "mappings", ERROR_TYPE);
         reader.listProperties("_meta");
-        ObjectMapping root = parseObject("", reader, Dynamic.UNSPECIFIED);
-        reader.rejectUnreadKeys();
-        copyTargetNames.forEach((field, names) -> names.forEach(name -> {
-            if (!(mappingsByPath.get(name) instanceof FieldMapping target)) {
-                throw reader.createError(
-                        "[copy_to] of field [" + field.getName() + "] names the unmapped field [" + name + "]");
-            }
-            field.copyTargets.add(target);
-            if (indexingVersion >= 2) {
-                field.copyTargets.addAll(target.multiFields);
-            }
-        }));
-        return root;
+        int templateCount = reader.listNodes("dynamic_templates").size();
+        if (templateCount > MAX_TEMPLATE_COUNT) {
+            throw reader.createError("has more than " + MAX_TEMPLATE_COUNT + " [dynamic_templates]");
+        }
+        ObjectMapping root = parseObject("", reader, templateCount == 0 ? Dynamic.UNSPECIFIED : Dynamic.TRUE);
+        DynamicTemplates templates =
+                new DynamicTemplates(reader, name -> resolveCopyTarget(reader, "a dynamic template", name));
+        JsonObjectReader routing = readMetadataField(reader, "_routing");
+        routing.getChoice("required", "false");
+        JsonObjectReader source = readMetadataField(reader, "_source");
+        source.getChoice("enabled", "true");
+        RootMapping result = new RootMapping(
+                root,
+                templates.listTargetGroups().isEmpty() ? null : templates,
+                source.listStrings("includes"),
+                source.listStrings("excludes"));
+        List.of(routing, source, reader).forEach(JsonObjectReader::rejectUnreadKeys);
+        copyTargetNames.forEach((field, names) -> names.forEach(
+                name -> field.copyTargets.addAll(resolveCopyTarget(reader, "field [" + field.getName() + "]", name))));
+        return result;
+    }
+
+    private static JsonObjectReader readMetadataField(JsonObjectReader mappings, String name) {
+        return new JsonObjectReader(
+                Objects.requireNonNullElseGet(mappings.findNode(name), Json.MAPPER::createObjectNode),
+                name,
+                ERROR_TYPE);
+    }
+
+    /** Returns the field {@code name} with the multi-fields that receive its copied values. */
+    private List<FieldMapping> resolveCopyTarget(JsonObjectReader mappings, String origin, String name) {
+        if (!(mappingsByPath.get(name) instanceof FieldMapping target)) {
+            throw mappings.createError("[copy_to] of " + origin + " names the unmapped field [" + name + "]");
+        }
+        return indexingVersion >= 2
+                ? Stream.concat(Stream.of(target), target.multiFields.stream()).toList()
+                : List.of(target);
     }
 
     /** Returns every object, field and multi-field by its full path, in path order. */
@@ -102,9 +129,10 @@ final class MappingParser {
             case null -> inheritedDynamic;
             case "false" -> Dynamic.FALSE;
             case "strict" -> Dynamic.STRICT;
+            case "true" -> Dynamic.TRUE;
             default ->
-                throw reader.createError("does not support [dynamic: " + dynamicText
-                        + "]: mappings change only by a rebuild; omit it, or use false or strict");
+                throw reader.createError(
+                        "does not support [dynamic: " + dynamicText + "]; expected true, false or strict");
         };
         Map<String, Mapping> properties = new HashMap<>();
         for (Map.Entry<String, JsonNode> property : reader.listProperties("properties")) {
@@ -120,7 +148,17 @@ final class MappingParser {
             throw reader.createError("is a metadata field and cannot be mapped");
         }
         String type = reader.getString("type", "object");
-        Mapping mapping = type.equals("object") ? parseObject(name, reader, dynamic) : parseField(name, type, reader);
+        Mapping mapping = switch (type) {
+            case "object" -> parseObject(name, reader, dynamic);
+            case "nested" -> {
+                if (definition.findValue("copy_to") != null) {
+                    throw reader.createError("is [nested], so it is not indexed and does not support [copy_to]");
+                }
+                List.of("properties", "dynamic").forEach(reader::findNode);
+                yield new ObjectMapping(name, Dynamic.NESTED, false, Map.of());
+            }
+            default -> parseField(name, type, reader);
+        };
         reader.rejectUnreadKeys();
         mappingsByPath.put(name, mapping);
         if (mappingsByPath.size() > MAX_FIELD_COUNT) {
@@ -149,9 +187,7 @@ final class MappingParser {
         reader.getChoice("similarity", "bm25");
         // Term vectors serve only highlighting, which analyzes the source instead.
         reader.findString("term_vector");
-        if (reader.getBoolean("store", false)) {
-            throw reader.createError("does not support [store]: values are returned from _source");
-        }
+
         if (field instanceof GeoPointMapping) {
             return field;
         }

@@ -6,6 +6,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.mapping.ObjectMapping.Dynamic;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.index.IndexableField;
@@ -35,7 +38,11 @@ public final class Schema {
             .build(Schema::new);
 
     private final Analyzers analyzers;
-    private final ObjectMapping root;
+    private final RootMapping root;
+
+    /** The paths of the objects with {@code dynamic: true}, each followed by a dot. */
+    private final List<String> dynamicPrefixes = new ArrayList<>();
+
     private final Map<String, Mapping> mappingsByPath;
     private final List<FieldMapping> fields = new ArrayList<>();
     private final List<SortKey> sortKeys;
@@ -60,22 +67,30 @@ public final class Schema {
         for (Mapping mapping : parser.getMappingsByPath().values()) {
             if (mapping instanceof FieldMapping field) {
                 fields.add(field);
+            } else if (isDynamic(mapping)) {
+                dynamicPrefixes.add(mapping.getName() + ".");
             }
         }
-        maxTokensPerByte = fields.stream()
-                .mapToDouble(field -> field.getMaxTokensPerByte()
-                        + field.copyTargets.stream()
-                                .mapToDouble(FieldMapping::getMaxTokensPerByte)
-                                .sum())
-                .reduce(0, Math::max);
-        maxIndexingWeight = fields.stream()
-                .mapToDouble(field -> getIndexingWeight(field)
-                        + field.copyTargets.stream()
-                                .mapToDouble(Schema::getIndexingWeight)
-                                .sum())
-                .reduce(0, Math::max);
+        maxTokensPerByte = computeMaxCost(FieldMapping::getMaxTokensPerByte);
+        maxIndexingWeight = computeMaxCost(Schema::getIndexingWeight);
         compressesSources = settings.path("codec").asString("").matches("(?i)best_compression|zlib|zstd|zstd_no_dict");
         sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
+    }
+
+    /** Returns the highest sum of {@code cost} over the fields that receive one value. */
+    private double computeMaxCost(ToDoubleFunction<FieldMapping> cost) {
+        List<List<FieldMapping>> groups = new ArrayList<>(listTemplateTargets());
+        fields.forEach(field -> groups.add(
+                Stream.concat(Stream.of(field), field.copyTargets.stream()).toList()));
+        return groups.stream()
+                .mapToDouble(group -> group.stream().mapToDouble(cost).sum())
+                .reduce(0, Math::max);
+    }
+
+    /** Returns the {@code copy_to} targets of each dynamic template that has any. */
+    List<List<FieldMapping>> listTemplateTargets() {
+        DynamicTemplates templates = root.copyingTemplates();
+        return templates == null ? List.of() : templates.listTargetGroups();
     }
 
     /** Returns the cached schema of {@code layout}. */
@@ -178,28 +193,68 @@ public final class Schema {
     }
 
     /**
-     * Resolves a field that a search names. Returns null for an object, and for an unmapped field under an explicit
-     * {@code dynamic}; throws for any other unmapped field.
+     * Resolves a field that a search names. Returns null for an object, and for an unmapped field under a {@code dynamic}
+     * of false or strict; throws for any other unmapped field.
      */
     public @Nullable FieldMapping resolveField(String path) {
         Mapping mapping = mappingsByPath.get(path);
         if (mapping != null) {
             return mapping instanceof FieldMapping field ? field : null;
         }
-        ObjectMapping parent = root;
+        ObjectMapping parent = findEnclosingObject(path);
+        if (parent.dynamic() == Dynamic.NESTED) {
+            throw createQueryError(
+                    "field [" + path + "] is in the [nested] object [" + parent.name() + "], which is not indexed");
+        }
+        if (parent.dynamic() == Dynamic.UNSPECIFIED
+                || isDynamic(parent)
+                || MappingParser.METADATA_FIELDS.contains(path)) {
+            throw createQueryError("field [" + path
+                    + "] is not in the mapping, so it is not indexed; add it with PUT /{index}/_mapping or a rebuild");
+        }
+        return null;
+    }
+
+    /** Throws if {@code pattern}, which has a {@code *}, could select an unmapped field that the mapping asks to add. */
+    public void checkPattern(String pattern) {
+        String prefix = pattern.substring(0, pattern.indexOf('*'));
+        boolean belowField =
+                mappingsByPath.get(prefix.substring(0, Math.max(0, prefix.lastIndexOf('.')))) instanceof FieldMapping;
+        if (!belowField
+                && (isDynamic(findEnclosingObject(prefix + "*"))
+                        || dynamicPrefixes.stream().anyMatch(path -> path.startsWith(prefix)))) {
+            throw createQueryError("pattern [" + pattern
+                    + "] could select fields that [dynamic_templates] or [dynamic: true] would add, but only "
+                    + "mapped fields are indexed; list the fields, or set [dynamic] to strict or false");
+        }
+    }
+
+    private static boolean isDynamic(Mapping mapping) {
+        return mapping instanceof ObjectMapping object && object.enabled() && object.dynamic() == Dynamic.TRUE;
+    }
+
+    private ObjectMapping findEnclosingObject(String path) {
+        ObjectMapping parent = root.object();
         for (String name : path.split("\\.", -1)) {
             if (!(parent.properties().get(name) instanceof ObjectMapping child)) {
                 break;
             }
             parent = child;
         }
-        if (parent.dynamic() == ObjectMapping.Dynamic.UNSPECIFIED || MappingParser.METADATA_FIELDS.contains(path)) {
-            throw new ApiException(
-                    400,
-                    "query_shard_exception",
-                    "field [" + path + "] is not in the mapping, so it is not indexed; add it with a rebuild");
-        }
-        return null;
+        return parent;
+    }
+
+    private static ApiException createQueryError(String reason) {
+        return new ApiException(400, "query_shard_exception", reason);
+    }
+
+    /** Returns the patterns of the mapping's {@code _source.includes}. They restrict responses; the stored source is whole. */
+    public List<String> getSourceIncludes() {
+        return root.sourceIncludes();
+    }
+
+    public List<String> getSourceExcludes() {
+        return root.sourceExcludes();
     }
 
     private static List<SortKey> parseSortKeys(JsonNode sort, Map<String, Mapping> mappingsByPath) {

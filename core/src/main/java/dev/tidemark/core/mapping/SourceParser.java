@@ -26,6 +26,10 @@ final class SourceParser {
     private static final JsonMapper VALIDATING_MAPPER = createMapper(true);
     private static final JsonMapper INDEXING_MAPPER = createMapper(false);
 
+    /** The templates examine a path once for each value below it. */
+    private static final int MAX_TEMPLATE_PATH_LENGTH = 1024;
+
+    private final @Nullable DynamicTemplates templates;
     private final String id;
     private final JsonParser parser;
     private final int sourceLength;
@@ -33,8 +37,14 @@ final class SourceParser {
     private final @Nullable Consumer<IndexableField> document;
 
     private SourceParser(
-            String id, JsonParser parser, int sourceLength, int maxDepth, @Nullable Consumer<IndexableField> document) {
+            @Nullable DynamicTemplates templates,
+            String id,
+            JsonParser parser,
+            int sourceLength,
+            int maxDepth,
+            @Nullable Consumer<IndexableField> document) {
         this.sourceLength = sourceLength;
+        this.templates = templates;
         this.id = id;
         this.parser = parser;
         this.maxDepth = maxDepth;
@@ -57,7 +67,7 @@ final class SourceParser {
 
     /** Appends the mapped fields of {@code source} to {@code document}, or only validates if that is null. */
     static void parseSource(
-            ObjectMapping root, String id, byte[] source, int maxDepth, @Nullable Consumer<IndexableField> document) {
+            RootMapping root, String id, byte[] source, int maxDepth, @Nullable Consumer<IndexableField> document) {
         if (document == null && !isValidUtf8(source)) {
             throw createError(id, "the source is not valid UTF-8");
         }
@@ -65,7 +75,8 @@ final class SourceParser {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw createError(id, "the source is not a JSON object");
             }
-            new SourceParser(id, parser, source.length, maxDepth, document).parseValue(root);
+            new SourceParser(root.copyingTemplates(), id, parser, source.length, maxDepth, document)
+                    .parseValue(root.object());
             if (parser.nextToken() != null) {
                 throw createError(id, "the source has content after its JSON object");
             }
@@ -111,8 +122,14 @@ final class SourceParser {
         } else if (token == JsonToken.START_OBJECT) {
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                 parser.nextToken();
-                parseValue(mapping instanceof ObjectMapping object ? findProperty(object, name) : null);
+                parseValue(
+                        mapping instanceof ObjectMapping object
+                                ? findProperty(object, name)
+                                : findUnmappedField(mapping, name));
             }
+        } else if (mapping instanceof UnmappedField field && templates != null && token != JsonToken.VALUE_NULL) {
+            String text = parser.getString();
+            templates.listCopyTargets(field.name(), token, text).forEach(target -> addValue(target, text, token));
         } else if (mapping instanceof ObjectMapping object && object.enabled() && token != JsonToken.VALUE_NULL) {
             throw createError(id, "field [" + object.name() + "] is mapped as an object, but has a scalar value");
         }
@@ -146,7 +163,20 @@ final class SourceParser {
                     "mapping set to strict, dynamic introduction of [" + path[0] + "] within ["
                             + (object.name().isEmpty() ? "_doc" : object.name()) + "] is not allowed");
         }
-        return null;
+        return object.dynamic() == Dynamic.TRUE ? findUnmappedField(object, name) : null;
+    }
+
+    /** Returns null if no template can copy the values of the field {@code name} in {@code parent}. */
+    private @Nullable UnmappedField findUnmappedField(@Nullable Mapping parent, String name) {
+        if (parent == null || templates == null) {
+            return null;
+        }
+        String path = parent.getName().isEmpty() ? name : parent.getName() + "." + name;
+        if (path.length() > MAX_TEMPLATE_PATH_LENGTH) {
+            throw createError(
+                    id, "the path of an unmapped field has more than " + MAX_TEMPLATE_PATH_LENGTH + " characters");
+        }
+        return new UnmappedField(path);
     }
 
     private void parseField(FieldMapping field, JsonToken token) {

@@ -73,8 +73,13 @@ class LayoutsTest {
             {'settings': {'analysis.filter.f.type': 'hunspell'}} | hunspell
             {'settings': {'analysis.filter.f': {'type': 'stemmer', 'language': 'klingon'}}} | klingon
             {'settings': {'analysis.filter.f': {'type': 'synonym', 'synonyms_path': 'a.txt'}}} | synonyms_path
-            {'mappings': {'dynamic': true}} | dynamic
-            {'mappings': {'properties': {'a': {'type': 'nested'}}}} | nested
+            {'mappings': {'dynamic': 'runtime'}} | runtime
+            {'mappings': {'_routing': {'required': true}}} | required
+            {'mappings': {'_source': {'enabled': false}}} | enabled
+            {'mappings': {'dynamic_templates': [{'a': {'match_pattern': 'regex', 'mapping': {}}}]}} | match_pattern
+            {'mappings': {'dynamic_templates': [{'a': {'mapping': {'copy_to': 'absent'}}}]}} | dynamic
+            {'mappings': {'properties': {'a': {'type': 'nested', 'include_in_root': true}}}} | include_in_root
+            {'mappings': {'properties': {'a': {'type': 'nested', 'properties': {'b': {'copy_to': 'c'}}}}}} | copy_to
             {'mappings': {'properties': {'a': {'type': 'text', 'fielddata': true}}}} | fielddata
             {'mappings': {'properties': {'a': {'type': 'long', 'null_value': 'zero'}}}} | zero
             {'mappings': {'properties': {'a': {'type': 'long', 'copy_to': 'absent'}}}} | absent

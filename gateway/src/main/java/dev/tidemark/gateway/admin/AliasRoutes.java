@@ -4,6 +4,7 @@ import static dev.tidemark.gateway.admin.HomeCalls.TIMEOUT_PARAMETERS;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
@@ -11,7 +12,6 @@ import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.home.api.UpdateAliasesRequest;
 import dev.tidemark.home.api.UpdateAliasesRequest.Action;
-import dev.tidemark.index.search.SourceFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -103,7 +103,7 @@ final class AliasRoutes {
             List<String> aliases = index.aliases().stream()
                     .filter(alias -> pattern == null
                             || Stream.of(pattern.split(",", -1))
-                                    .anyMatch(part -> SourceFilter.matchesWildcard(part, alias)))
+                                    .anyMatch(part -> Wildcards.matchesWildcard(part, alias)))
                     .toList();
             if (pattern == null || !aliases.isEmpty()) {
                 aliases.forEach(body.putObject(index.name()).putObject("aliases")::putObject);

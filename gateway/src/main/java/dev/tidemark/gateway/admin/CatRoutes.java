@@ -2,6 +2,7 @@ package dev.tidemark.gateway.admin;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.gateway.http.Access;
@@ -13,7 +14,6 @@ import dev.tidemark.gateway.read.RegionReader;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.gateway.region.ShardHealth;
 import dev.tidemark.gateway.search.ReadOperations;
-import dev.tidemark.index.search.SourceFilter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,7 +61,7 @@ public final class CatRoutes {
         return waiter.fetchReadPoint().thenCompose(point -> {
             List<IndexMetadata> indexes = pattern.contains("*")
                     ? point.catalog().indexes().stream()
-                            .filter(index -> SourceFilter.matchesWildcard(pattern, index.name()))
+                            .filter(index -> Wildcards.matchesWildcard(pattern, index.name()))
                             .sorted(Comparator.comparing(IndexMetadata::name))
                             .toList()
                     : List.of(point.catalog().getIndex(pattern));

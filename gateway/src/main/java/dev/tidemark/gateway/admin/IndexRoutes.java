@@ -7,6 +7,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.core.mapping.Schema;
@@ -88,7 +89,12 @@ public final class IndexRoutes {
                 createDescribeRoute("GET /_all", "aliases", "mappings", "settings"),
                 createRoute("PUT /{index}/_settings", Access.ADMIN, Set.of(), this::updateSettings)
                         .withBody(),
-                Route.of("PUT|POST /{index}/_mapping", Access.ADMIN, TIMEOUT_PARAMETERS, IndexRoutes::refuseChange)
+                Route.of(
+                                "PUT|POST /{index}/_mapping",
+                                Access.ADMIN,
+                                IGNORED_PARAMETERS,
+                                new MappingUpdate(home, waiter, settings.get(CoreSettings.MAX_NESTING_DEPTH), workers)
+                                        ::addMappings)
                         .withBody()));
         for (String prefix : List.of("/{index}/", "/_all/", "/")) {
             routes.add(createDescribeRoute("GET " + prefix + "_mapping", "mappings"));
@@ -126,11 +132,6 @@ public final class IndexRoutes {
             }
             return handler.handleRequest(request);
         });
-    }
-
-    private static CompletableFuture<RestResponse> refuseChange(RestRequest request) {
-        throw ApiException.illegalArgument(
-                "[_mapping] changes only by a rebuild: POST /" + request.getIndexName() + "/_rebuild");
     }
 
     /** The index exists once home has answered; {@code shards_acknowledged} tells whether this region serves it. */

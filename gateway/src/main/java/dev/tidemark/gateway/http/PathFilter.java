@@ -1,7 +1,7 @@
 package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.index.search.SourceFilter;
+import dev.tidemark.core.Wildcards;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,7 +56,7 @@ final class PathFilter extends TokenFilter {
             while (position < pattern.size() - 1 && pattern.get(position).equals("**")) {
                 remaining.add(pattern.subList(position++, pattern.size()));
             }
-            if (SourceFilter.matchesWildcard(pattern.get(position), name)) {
+            if (Wildcards.matchesWildcard(pattern.get(position), name)) {
                 remaining.add(pattern.subList(position + 1, pattern.size()));
             }
         }

@@ -9,12 +9,12 @@ import static dev.tidemark.index.search.query.JsonQueries.negateQuery;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.KeywordMapping;
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.SearchDefinition;
-import dev.tidemark.index.search.SourceFilter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,7 +94,7 @@ final class CollapsedSearch {
                 Json.MAPPER.createObjectNode().setAll(body).put("from", 0).put("size", size);
         List<JsonNode> fields = new JsonObjectReader(body, "search", "parsing_exception").listNodes("docvalue_fields");
         if (fields.stream()
-                .noneMatch(field -> SourceFilter.matchesWildcard(
+                .noneMatch(field -> Wildcards.matchesWildcard(
                         (field.isObject() ? field.get("field") : field).asString(), fieldName))) {
             round.putArray("docvalue_fields").addAll(fields).add(fieldName);
         }

@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.gateway.read.ReadSession;
@@ -92,6 +93,11 @@ final class DocumentLookup {
                 .writeNumberProperty("_seq_no", document.seqNo())
                 .writeNumberProperty("_primary_term", 1)
                 .writeBooleanProperty("found", true);
-        item.source().writeSource(new BytesRef(document.source()), output);
+        item.source().writeSource(new BytesRef(document.source()), getSchema(item), output);
+    }
+
+    Schema getSchema(Item item) {
+        return Schema.of(session.getActiveGeneration(session.getCatalog().getIndex(item.indexName()))
+                .layout());
     }
 }

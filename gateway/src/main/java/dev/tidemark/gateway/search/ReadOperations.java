@@ -288,7 +288,7 @@ public final class ReadOperations {
                 }
                 return (point, _) -> new ReadResponse(
                         200,
-                        item.source().filterSource(document.source()),
+                        item.source().filterSource(document.source(), lookup.getSchema(item)),
                         point,
                         ResponseWriter.findGeneration(point, indexName));
             });

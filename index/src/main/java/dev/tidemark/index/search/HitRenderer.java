@@ -47,7 +47,7 @@ final class HitRenderer implements AutoCloseable {
             } else {
                 generator.writeNumberProperty("_score", hit.score());
             }
-            fields.source().writeSource(content.source(), output);
+            fields.source().writeSource(content.source(), fields.schema(), output);
             if (fields.details() != null) {
                 fields.details().writeDetails(content, generator, deadline::throwIfExpired);
             }

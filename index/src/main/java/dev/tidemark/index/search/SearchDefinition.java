@@ -3,7 +3,9 @@ package dev.tidemark.index.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.config.Units;
+import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.search.aggregation.Aggregation;
 import dev.tidemark.index.search.aggregation.AggregationParser;
@@ -34,10 +36,12 @@ public record SearchDefinition(
     public static final long NO_HIT_COUNT = -1;
     public static final long EXACT_HIT_COUNT = Long.MAX_VALUE;
     private static final int DEFAULT_HIT_COUNT_LIMIT = 10_000;
+    private static final int MAX_STORED_PATTERN_COUNT = 1024;
     private static final int MAX_UNCHECKED_BODY_BYTES = 8 << 10;
 
     /** The optional properties of each hit. */
     public record HitFields(
+            Schema schema,
             SourceFilter source,
             boolean id,
             boolean version,
@@ -60,6 +64,7 @@ public record SearchDefinition(
                     reader.getBoolean("track_scores", false),
                     parseHitFields(
                             reader,
+                            schema,
                             HitDetails.parseDetails(
                                     reader,
                                     schema,
@@ -119,8 +124,20 @@ public record SearchDefinition(
     }
 
     /** No mapped field is stored, so {@code stored_fields} only removes the source or the id. */
-    private static HitFields parseHitFields(JsonObjectReader reader, @Nullable HitDetails details) {
+    private static HitFields parseHitFields(JsonObjectReader reader, Schema schema, @Nullable HitDetails details) {
         List<String> storedFields = reader.listStrings("stored_fields");
+        if (storedFields.size() > MAX_STORED_PATTERN_COUNT) {
+            throw new IllegalArgumentException(
+                    "[stored_fields] has more than " + MAX_STORED_PATTERN_COUNT + " patterns");
+        }
+        for (String pattern : storedFields) {
+            for (FieldMapping field : schema.getFields()) {
+                if (field.isDeclaredStored() && Wildcards.matchesWildcard(pattern, field.getName())) {
+                    throw new IllegalArgumentException("[stored_fields] cannot return [" + field.getName()
+                            + "]; use [_source] or [docvalue_fields]");
+                }
+            }
+        }
         boolean storesSource = reader.findNode("stored_fields") == null || storedFields.contains("_source");
         SourceFilter source = SourceFilter.parseFilter(
                 reader, storesSource ? SourceFilter.ALL : new SourceFilter(false, List.of(), List.of()));
@@ -132,6 +149,7 @@ public record SearchDefinition(
             throw new IllegalArgumentException("[stored_fields] of [_none_] excludes other fields and [_source]");
         }
         return new HitFields(
+                schema,
                 source,
                 !none,
                 reader.getBoolean("version", false),

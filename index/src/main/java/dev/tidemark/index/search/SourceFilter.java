@@ -3,6 +3,8 @@ package dev.tidemark.index.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.Wildcards;
+import dev.tidemark.core.mapping.Schema;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.BytesRef;
@@ -48,18 +50,29 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     }
 
     /** Writes the {@code _source} property, unless it is disabled. */
-    public void writeSource(BytesRef source, JsonOutput output) {
+    public void writeSource(BytesRef source, Schema schema, JsonOutput output) {
         if (enabled) {
             output.getGenerator().writeName("_source");
+            boolean whole = !hasPatterns()
+                    && schema.getSourceIncludes().isEmpty()
+                    && schema.getSourceExcludes().isEmpty();
             output.writeRawValue(
-                    includes.isEmpty() && excludes.isEmpty()
-                            ? source
-                            : new BytesRef(filterSource(BytesRef.deepCopyOf(source).bytes)));
+                    whole ? source : new BytesRef(filterSource(BytesRef.deepCopyOf(source).bytes, schema)));
         }
     }
 
-    public byte[] filterSource(byte[] source) {
-        if (includes.isEmpty() && excludes.isEmpty()) {
+    private boolean hasPatterns() {
+        return !includes.isEmpty() || !excludes.isEmpty();
+    }
+
+    /** Applies the mapping's {@code _source} patterns, and then this filter's. */
+    public byte[] filterSource(byte[] source, Schema schema) {
+        return filterSource(
+                new SourceFilter(true, schema.getSourceIncludes(), schema.getSourceExcludes()).filterSource(source));
+    }
+
+    byte[] filterSource(byte[] source) {
+        if (!hasPatterns()) {
             return source;
         }
         try (JsonParser parser = Json.MAPPER.createParser(source)) {
@@ -139,26 +152,11 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     private static boolean matchesPathOrAncestor(List<String> patterns, String path) {
         for (String pattern : patterns) {
             for (int end = path.length(); end > 0; end = path.lastIndexOf('.', end - 1)) {
-                if (matchesWildcard(pattern, path.substring(0, end))) {
+                if (Wildcards.matchesWildcard(pattern, path.substring(0, end))) {
                     return true;
                 }
             }
         }
         return false;
-    }
-
-    /** Matches without backtracking: each literal part takes its first occurrence, and the last part the suffix. */
-    public static boolean matchesWildcard(String pattern, String text) {
-        if (pattern.indexOf('*') < 0) {
-            return pattern.equals(text);
-        }
-        String[] parts = pattern.split("\\*", -1);
-        int position = text.startsWith(parts[0]) ? parts[0].length() : -1;
-        for (int i = 1; i < parts.length - 1 && position >= 0; i++) {
-            int start = text.indexOf(parts[i], position);
-            position = start < 0 ? -1 : start + parts[i].length();
-        }
-        String suffix = parts[parts.length - 1];
-        return position >= 0 && text.length() - position >= suffix.length() && text.endsWith(suffix);
     }
 }

@@ -6,7 +6,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** A parsed aggregation. Index nodes collect and export partial results; a gateway reduces them. Immutable. */
-public abstract sealed class Aggregation permits MetricAggregation, CountAggregation, BucketAggregation {
+public abstract sealed class Aggregation
+        permits MetricAggregation, ExtendedStatsAggregation, CountAggregation, BucketAggregation {
     final String name;
 
     /** The JSON that this was parsed from. Only the parser sets it. */

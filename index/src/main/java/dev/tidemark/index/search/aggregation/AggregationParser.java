@@ -91,6 +91,7 @@ public final class AggregationParser {
             case "date_range" -> new RangeAggregation(name, type, parameters, parseDateValues(parameters), children);
             case "date_histogram" ->
                 new DateHistogramAggregation(name, parameters, parseDateValues(parameters), children);
+            case "extended_stats" -> new ExtendedStatsAggregation(name, parameters, parseNumericValues(parameters));
             case "value_count" -> parseCount(name, parameters, 0);
             case "cardinality" -> parseCount(name, parameters, CountAggregation.readSampleSize(parameters));
             case "histogram" -> new HistogramAggregation(name, parameters, parseNumericValues(parameters), children);

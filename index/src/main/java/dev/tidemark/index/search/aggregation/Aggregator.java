@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The state of one aggregation on an index node, in all buckets of its parent. It takes a block of documents at a time.
  * Not thread-safe.
  */
-sealed interface Aggregator permits MetricAggregator, CountAggregator, BucketAggregator {
+sealed interface Aggregator
+        permits MetricAggregator, CountAggregator, BucketAggregator, ExtendedStatsAggregation.MomentAggregator {
     /**
      * Adds each of the first {@code count} {@code docIds} to the parent bucket with the ordinal at the same index of
      * {@code parents}, or to parent 0 if that is null. Doc ids never decrease within a segment, and {@code count} is at

@@ -25,10 +25,10 @@ final class MetricAggregation extends Aggregation {
 
     @Override
     Aggregator createAggregator(AggregatorTree tree) {
-        return new MetricAggregator(input);
+        return new MetricAggregator(input, false);
     }
 
-    private static double[] mergeStatistics(PartialRows partials) {
+    static double[] mergeStatistics(PartialRows partials) {
         double[] merged = Statistics.growArray(new double[0], 1);
         for (int node = 0; node < partials.rows().length; node++) {
             if (partials.rows()[node] != PartialRows.NO_ROW) {

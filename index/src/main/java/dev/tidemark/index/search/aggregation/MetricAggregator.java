@@ -10,14 +10,16 @@ import org.jspecify.annotations.Nullable;
 /** The statistics of a field's values in each parent bucket. */
 final class MetricAggregator implements Aggregator {
     private final NumericValues input;
+    private final boolean squaresValues;
     private final RowBlock values = new RowBlock(this::addValues);
     private long[] counts = new long[0];
     private double[] statistics = new double[0];
     private @Nullable ValueReader reader;
     private int @Nullable [] blockParents;
 
-    MetricAggregator(NumericValues input) {
+    MetricAggregator(NumericValues input, boolean squaresValues) {
         this.input = input;
+        this.squaresValues = squaresValues;
     }
 
     @Override
@@ -45,6 +47,13 @@ final class MetricAggregator implements Aggregator {
 
     private void addValues() {
         NumericType type = input.type();
+        if (squaresValues) {
+            for (int i = 0; i < values.count; i++) {
+                double value = type.decodeDouble(values.values[i]);
+                values.values[i] = NumericType.DOUBLE.encodeDouble(value * value);
+            }
+            type = NumericType.DOUBLE;
+        }
         int[] parents = blockParents;
         if (parents == null
                 && !type.isFloatingPoint()

@@ -58,7 +58,7 @@ record NumericValues(
         return value;
     }
 
-    private boolean isFormatted() {
+    boolean isFormatted() {
         return type == NumericType.DATE || type == NumericType.BOOLEAN;
     }
 

@@ -40,4 +40,10 @@ public record PartialAggregate(
         long[] none = new long[0];
         return new PartialAggregate(counts, statistics, new int[0], none, null, none, none, List.of());
     }
+
+    /** Combines metrics that have the same rows. */
+    static PartialAggregate ofMetrics(List<PartialAggregate> metrics) {
+        long[] none = new long[0];
+        return new PartialAggregate(none, new double[0], new int[0], none, null, none, none, metrics);
+    }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.core.mapping.KeywordMapping;
 import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.query.FieldPatterns;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,6 +30,8 @@ final class DocValueFields {
     /** A field that is requested in several formats has its values once in each. Only dates use the format. */
     private final Map<FieldMapping, List<DateFormat>> formatsByField = new LinkedHashMap<>();
 
+    private boolean includesId;
+
     DocValueFields(List<JsonNode> elements, Schema schema) {
         int fieldCount = 0;
         for (JsonNode element : elements) {
@@ -39,7 +42,12 @@ final class DocValueFields {
                     "docvalue_fields",
                     "x_content_parse_exception");
             String format = reader.findString("format");
-            List<FieldMapping> fields = FieldPatterns.listFields(schema, reader.getString("field"), _ -> true);
+            String pattern = reader.getString("field");
+            includesId |= pattern.equals(StoredDocuments.ID_FIELD);
+            // Magento also requests _score, for which OpenSearch returns nothing.
+            List<FieldMapping> fields = pattern.equals(StoredDocuments.ID_FIELD) || pattern.equals("_score")
+                    ? List.of()
+                    : FieldPatterns.listFields(schema, pattern, _ -> true);
             reader.rejectUnreadKeys();
             fieldCount += Math.max(1, fields.size());
             if (fieldCount > MAX_FIELD_COUNT) {
@@ -66,8 +74,15 @@ final class DocValueFields {
         return DateFormat.DEFAULT;
     }
 
-    ObjectNode renderFields(List<IndexableField> document) {
+    boolean needsSource() {
+        return !formatsByField.isEmpty();
+    }
+
+    ObjectNode renderFields(String id, List<IndexableField> document) {
         ObjectNode result = Json.MAPPER.createObjectNode();
+        if (includesId) {
+            result.putArray(StoredDocuments.ID_FIELD).add(id);
+        }
         formatsByField.forEach((field, formats) -> formats.forEach(format -> {
             Stream<IndexableField> values = document.stream()
                     .filter(value -> value.name().equals(field.getName())

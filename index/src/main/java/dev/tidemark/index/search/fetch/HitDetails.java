@@ -78,9 +78,10 @@ public final class HitDetails {
 
     /** {@code deadlineCheck} runs between the steps of highlighting, and may throw. */
     public void writeDetails(StoredDocuments.Content content, JsonGenerator generator, Runnable deadlineCheck) {
-        List<IndexableField> document =
-                schema.listFieldValues(content.id(), BytesRef.deepCopyOf(content.source()).bytes);
-        ObjectNode fields = docValueFields.renderFields(document);
+        List<IndexableField> document = highlightedFields.isEmpty() && !docValueFields.needsSource()
+                ? List.of()
+                : schema.listFieldValues(content.id(), BytesRef.deepCopyOf(content.source()).bytes);
+        ObjectNode fields = docValueFields.renderFields(content.id(), document);
         if (!fields.isEmpty()) {
             generator.writeName("fields").writeTree(fields);
         }

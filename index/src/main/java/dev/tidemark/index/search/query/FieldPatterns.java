@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.query;
 
+import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.index.search.SourceFilter;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -16,8 +16,9 @@ public final class FieldPatterns {
             FieldMapping field = schema.resolveField(pattern);
             return field == null ? List.of() : List.of(field);
         }
+        schema.checkPattern(pattern);
         return schema.getFields().stream()
-                .filter(field -> wildcardFilter.test(field) && SourceFilter.matchesWildcard(pattern, field.getName()))
+                .filter(field -> wildcardFilter.test(field) && Wildcards.matchesWildcard(pattern, field.getName()))
                 .toList();
     }
 }

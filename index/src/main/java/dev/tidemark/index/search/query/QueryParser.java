@@ -3,12 +3,12 @@ package dev.tidemark.index.search.query;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.GeoPoint;
 import dev.tidemark.core.mapping.ObjectMapping;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.StoredDocuments;
-import dev.tidemark.index.search.SourceFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -277,9 +277,10 @@ public final class QueryParser {
             FieldMapping field = schema.resolveField(name);
             return field == null ? FieldQueries.NO_MATCH : new ConstantScoreQuery(field.createExistsQuery());
         }
+        schema.checkPattern(name.contains("*") ? name : name + ".*");
         BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
         for (FieldMapping field : schema.getFields()) {
-            if (SourceFilter.matchesWildcard(name, field.getName())
+            if (Wildcards.matchesWildcard(name, field.getName())
                     || field.getName().startsWith(name + ".")) {
                 disjunction.add(field.createExistsQuery(), Occur.SHOULD);
             }

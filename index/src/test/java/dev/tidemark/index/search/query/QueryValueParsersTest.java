@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.mapping.DateFormat;
-import dev.tidemark.index.search.SourceFilter;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -80,7 +80,7 @@ class QueryValueParsersTest {
     void matchesSourcePatternAsRegularExpressionDoes(
             @ForAll @StringLength(max = 6) @Chars({'a', 'b', '*'}) String pattern,
             @ForAll @StringLength(max = 6) @Chars({'a', 'b'}) String name) {
-        assertThat(SourceFilter.matchesWildcard(pattern, name)).isEqualTo(name.matches(pattern.replace("*", ".*")));
+        assertThat(Wildcards.matchesWildcard(pattern, name)).isEqualTo(name.matches(pattern.replace("*", ".*")));
     }
 
     @Provide

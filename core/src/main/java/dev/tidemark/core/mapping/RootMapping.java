@@ -1,0 +1,15 @@
+package dev.tidemark.core.mapping;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed {@code mappings} object.
+ *
+ * @param copyingTemplates null unless a dynamic template has a {@code copy_to}
+ */
+record RootMapping(
+        ObjectMapping object,
+        @Nullable DynamicTemplates copyingTemplates,
+        List<String> sourceIncludes,
+        List<String> sourceExcludes) {}
