@@ -35,6 +35,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [write-cost](write-cost.md) | The CPU time of a write on a replica |
 | [segment-copy](segment-copy.md) | Indexing on every replica, or copying segments |
 | [indexing-rules](indexing-rules.md) | Versioned indexing rules, and the limit on tokens |
+| [dynamic-mappings](dynamic-mappings.md) | The mappings of shop systems, whose fields are not known in advance |
 | [source-compression](source-compression.md) | Index size against CPU per hit |
 | [idle-shards](idle-shards.md) | The cost of a tick without writes |
 | [cpu-scheduler](cpu-scheduler.md) | Priorities of replication, searches and rebuilds |

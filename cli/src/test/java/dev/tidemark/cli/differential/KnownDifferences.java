@@ -67,9 +67,6 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
             if (responses.actual().path("error").toString().contains("is requested for more than 256 buckets")) {
                 return Optional.of("top_hits in more than 256 buckets");
             }
-            if (exceedsTermLimitByExpansions(responses)) {
-                return Optional.of("term limit of a phrase prefix with many synonym paths");
-            }
             if (responses.expected().at("/hits/hits").isEmpty()
                     && responses
                             .actual()
@@ -86,22 +83,6 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                     .filter(_ -> hasRejectedClause(responses));
         }
         return Optional.empty();
-    }
-
-    /** Returns whether Tidemark has refused the number of terms, and agrees with one expansion of each prefix. */
-    private boolean exceedsTermLimitByExpansions(ComparedResponses responses) {
-        if (!responses.actual().at("/error/reason").asString("").startsWith("the search has more terms than")
-                || !index.getDefinition().toString().contains("synonym_graph")) {
-            return false;
-        }
-        ObjectNode search = responses.request().deepCopy();
-        Stream.concat(
-                        search.findValues("match_phrase_prefix").stream().flatMap(JsonNode::valueStream),
-                        search.findValues("multi_match").stream()
-                                .filter(query -> query.path("type").asString("").equals("phrase_prefix")))
-                .filter(JsonNode::isObject)
-                .forEach(parameters -> ((ObjectNode) parameters).put("max_expansions", 1));
-        return searcher.apply(search).findDifference().isEmpty();
     }
 
     private Optional<String> explainRejection(ComparedResponses responses) {

@@ -7,10 +7,12 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.config.Settings;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 class LayoutsTest {
     static Layout parseLayout(String body, Layout previous) {
@@ -91,6 +93,29 @@ class LayoutsTest {
                         ApiException.class,
                         error -> assertThat(error.getStatus()).isEqualTo(400))
                 .hasMessageContaining(expectedName);
+    }
+
+    @Test
+    void addsFieldsWithoutChangingTheExistingOnes() {
+        Layout layout = parseLayout(
+                "{'mappings': {'dynamic_templates': [{'t': {'mapping': {'copy_to': 'a.b'}}}], 'properties': {'a.b': {'type': 'text'}}}}",
+                null);
+        Function<String, JsonNode> adder =
+                json -> MappingChanges.addMappings(layout, Json.MAPPER.readTree(json.replace('\'', '"')), 10);
+        Layout expected = parseLayout("""
+    {'mappings': {'dynamic_templates': [{'t': {'mapping': {}}}],
+      'properties': {'a.b': {'type': 'text', 'fields': {'raw': {'type': 'keyword'}}}, 'a.c': {'type': 'long'}}}}""", null);
+
+        assertThat(adder.apply("{'properties': {'a': {'type': 'object'}}}")).isEqualTo(Layouts.renderMappings(layout));
+        assertThat(adder.apply("{'properties': {'a.c': {'type': 'long'}}}")
+                        .at("/properties/a/properties")
+                        .propertyNames())
+                .containsExactly("b", "c");
+        assertThat(adder.apply(expected.mappingsJson())).isEqualTo(Layouts.renderMappings(expected));
+        assertThatThrownBy(() -> adder.apply("{'properties': {'a.b': {'type': 'text', 'analyzer': 'english'}}}"))
+                .hasMessageContaining("field [a.b] changes");
+        assertThat(MappingChanges.findChanges(layout, expected))
+                .containsEntry("a.b", "no longer receives the values of [dynamic_templates]");
     }
 
     @ParameterizedTest

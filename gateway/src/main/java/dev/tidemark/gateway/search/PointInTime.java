@@ -191,7 +191,8 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
         return new ApiException(
                 404,
                 "search_context_missing_exception",
-                "the point in time has expired or was closed, or belongs to another region or generation");
+                "the point in time has expired or was closed, a shard's replicas have restarted or moved, "
+                        + "or it belongs to another region or generation");
     }
 
     private record PinnedSession(ReadSession current, long watermark, Map<ShardId, String> holders)

@@ -113,6 +113,22 @@ class SearchPageTest {
     }
 
     @Test
+    void returnsTheIdAsADocValue() {
+        assertResult(
+                "{'query': {'ids': {'values': 1}}, 'stored_fields': '_none_', 'docvalue_fields': ['_id', '_score']}",
+                "/hits/hits/0",
+                "{'_index': 'items', '_score': 1.0, 'fields': {'_id': ['1']}}");
+    }
+
+    @Test
+    void computesTheVarianceInEachBucket() {
+        String search =
+                "{'aggs': {'a': {'terms': {'field': 'brand'}, 'aggs': {'b': {'extended_stats': {'field': 'price', 'sigma': 3}}}}}}";
+        assertResult(search, "/aggregations/a/buckets/0/b/variance_sampling", "50.0");
+        assertResult(search, "/aggregations/a/buckets/1/b/std_deviation_bounds/upper", "55.0");
+    }
+
+    @Test
     void appliesTheMinimumScoreToAggregations() {
         assertResult("""
                 {'query': {'bool': {'should': [{'match_all': {}}, {'term': {'brand': 'a'}}]}}, 'min_score': 2,

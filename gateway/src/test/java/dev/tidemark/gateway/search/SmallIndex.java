@@ -15,18 +15,20 @@ final class SmallIndex implements AutoCloseable {
     final SearchFixture fixture;
 
     SmallIndex(String settings, String properties, String... sources) throws IOException {
+        this(
+                "{'settings': {%s}, 'mappings': {'dynamic': false, 'properties': {%s}}}"
+                        .formatted(settings, properties),
+                List.of(sources));
+    }
+
+    SmallIndex(String definition, List<String> sources) throws IOException {
         List<Put> puts = new ArrayList<>();
         for (String source : sources) {
             int id = puts.size() + 1;
             puts.add(new Put(
                     id, 1, Integer.toString(id), 1, source.replace('\'', '"').getBytes(UTF_8)));
         }
-        fixture = new SearchFixture(
-                "{'settings': {%s}, 'mappings': {'dynamic': false, 'properties': {%s}}}"
-                        .formatted(settings, properties),
-                puts,
-                1,
-                Map.of());
+        fixture = new SearchFixture(definition, puts, 1, Map.of());
     }
 
     JsonNode executeSearch(String body) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
@@ -15,6 +16,7 @@ import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** One field, or several that {@code cross_fields} searches as one, with their boosts. Creates the query for a text. */
@@ -35,7 +37,7 @@ record FieldGroup(
             TextAnalysis analysis = new TextAnalysis(analyzer, budget);
             analysis.setAutoGenerateMultiTermSynonymsPhraseQuery(usesSynonymPhrases());
             tokens = isPhrase
-                    ? analysis.createPhraseQuery(name, text)
+                    ? analysis.createPhraseQuery(name, text, options.slop)
                     : analysis.createBooleanQuery(name, text, options.operator);
             lastIsPrefix &= analysis.endsInToken();
         }
@@ -139,11 +141,10 @@ record FieldGroup(
                 ? paths.clauses().stream().map(BooleanClause::query).toList()
                 : List.of(tokens)) {
             phrases.add(Phrase.fromQuery(path));
-            if (lastIsPrefix) {
-                boosts.forEach((_, _) -> phrases.getLast().terms().getLast().forEach(budget::addAutomatonTerm));
-            }
-            budget.addTerms(
-                    boosts.size() * (phrases.getLast().countTerms() + (lastIsPrefix ? options.maxExpansions : 0)));
+            budget.addTerms(boosts.size() * phrases.getLast().countTerms());
+        }
+        if (lastIsPrefix) {
+            countExpansions(phrases, slop);
         }
         boolean needsPositions = phrases.size() > 1
                 || phrases.stream().anyMatch(phrase -> phrase.terms().size() > 1);
@@ -157,6 +158,16 @@ record FieldGroup(
                     ? new ShardDependentQuery(
                             new Phrase.Prefixes(phrases, field.getName(), slop, options.maxExpansions))
                     : Phrase.createDisjunction(phrases, field.getName(), slop);
+        });
+    }
+
+    /** Without slop, Lucene also limits the expanded terms, so phrases that end alike count once here. */
+    private void countExpansions(List<Phrase> phrases, int slop) {
+        Stream<List<BytesRef>> endings =
+                phrases.stream().map(phrase -> phrase.terms().getLast());
+        (slop == 0 ? endings.distinct() : endings).forEach(prefixes -> {
+            boosts.forEach((_, _) -> prefixes.forEach(budget::addAutomatonTerm));
+            budget.addTerms(boosts.size() * options.maxExpansions);
         });
     }
 

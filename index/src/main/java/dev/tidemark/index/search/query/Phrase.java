@@ -64,6 +64,10 @@ record Phrase(List<List<BytesRef>> terms, List<Integer> positions) {
                     .map(phrase -> phrase.createSpanQuery(fieldName, 0, false))
                     .toArray(SpanQuery[]::new));
         }
+        return createBooleanQuery(phrases, fieldName, slop);
+    }
+
+    static Query createBooleanQuery(List<Phrase> phrases, String fieldName, int slop) {
         BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
         phrases.forEach(phrase -> disjunction.add(phrase.createQuery(fieldName, slop), Occur.SHOULD));
         return disjunction.build();
@@ -131,18 +135,21 @@ record Phrase(List<List<BytesRef>> terms, List<Integer> positions) {
 
         @Override
         public Query expandQuery(LiveSearcher searcher) throws IOException {
+            QueryBudget budget = new QueryBudget();
             List<Phrase> completedPhrases = new ArrayList<>();
             for (Phrase phrase : phrases) {
                 Set<BytesRef> completions = new TreeSet<>();
                 for (BytesRef prefix : phrase.terms().getLast()) {
-                    TermExpansions.listCompletions(
-                                    searcher, new Term(fieldName, prefix), maxExpansions - completions.size())
+                    // As in OpenSearch, the alternatives of a graph do not share the limit.
+                    int maxCount = maxExpansions - (phrases.size() == 1 ? completions.size() : 0);
+                    TermExpansions.listCompletions(searcher, new Term(fieldName, prefix), maxCount)
                             .forEach(term -> completions.add(term.bytes()));
                 }
                 if (!completions.isEmpty()) {
                     List<List<BytesRef>> terms = new ArrayList<>(phrase.terms());
                     terms.set(terms.size() - 1, List.copyOf(completions));
                     completedPhrases.add(new Phrase(terms, phrase.positions()));
+                    budget.addTerms(completedPhrases.getLast().countTerms());
                 }
             }
             return createDisjunction(completedPhrases, fieldName, slop);

@@ -3,6 +3,7 @@ package dev.tidemark.index.search.query;
 import dev.tidemark.core.mapping.Analyzers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -39,6 +40,15 @@ final class TextAnalysis extends QueryBuilder {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** With slop, each path has its own score, so paths cannot be merged. A single merged phrase would not be scored as a span query. */
+    @Override
+    protected Query analyzeGraphPhrase(TokenStream source, String fieldName, int slop) throws IOException {
+        List<Phrase> phrases = slop == 0 ? PhraseGraph.listPhrases(source) : List.of();
+        return phrases.size() > 1
+                ? Phrase.createBooleanQuery(phrases, fieldName, slop)
+                : super.analyzeGraphPhrase(source, fieldName, slop);
     }
 
     /** Checks the token count before the query builder caches the tokens. */
