@@ -15,6 +15,7 @@ import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.rig.local.OpenSearchProcess;
 import java.io.IOException;
@@ -48,6 +49,12 @@ class OpenSearchDifferentialIT {
     private static final int ODD_WRITE_COUNT_PER_SEQUENCE = 35;
     private static final int SHARD_COUNT = 8;
 
+    /** In a short run, the optimizing compiler takes more CPU time than it saves. */
+    private static final String COMPILER_OPTION = "-XX:TieredStopAtLevel="
+            + (GENERATED_INDEX_COUNT <= INDEX_BATCH_SIZE || LocalCluster.IS_SMALL_MACHINE ? 1 : 4);
+
+    private static final String CODE_CACHE_OPTION = "-XX:ReservedCodeCacheSize=240m";
+
     private final SplittableRandom fixedSeeds = new SplittableRandom(SEED);
     private final ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
     private final List<Future<?>> pendingSteps = new ArrayList<>();
@@ -69,20 +76,14 @@ class OpenSearchDifferentialIT {
                         Path.of(System.getenv("TIDEMARK_OPENSEARCH_HOME")),
                         reportDirectory.resolve("opensearch.log"),
                         Map.of("search.max_aggregation_rewrite_filters", "0"),
-                        // The optimizing compiler would take more CPU time than it saves in a run of minutes.
-                        List.of(
-                                "-Xms1g",
-                                "-Xmx1g",
-                                "-XX:TieredStopAtLevel=1",
-                                "-XX:ReservedCodeCacheSize=200m",
-                                "-XX:ActiveProcessorCount=8"));
+                        List.of("-Xms1g", "-Xmx1g", COMPILER_OPTION, CODE_CACHE_OPTION, "-XX:ActiveProcessorCount=8"));
                 var cluster = TestCluster.start(
                         "differential",
                         LocalClusterSpec.builder()
                                 .regionCount(1)
                                 .replicaCount(0)
                                 .indexNodeCount(3)
-                                .enableAssertions());
+                                .javaOptions("-ea", COMPILER_OPTION, CODE_CACHE_OPTION));
                 var client = new RestClient(1, Credentials.NONE)) {
             oracle = client.openTarget(process.awaitAddress());
             tidemark = cluster.getTarget(TestCluster.HOME);

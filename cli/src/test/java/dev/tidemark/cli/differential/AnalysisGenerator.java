@@ -20,11 +20,11 @@ final class AnalysisGenerator {
                     + "bulgarian latvian lithuanian galician minimal_galician irish romanian catalan basque armenian")
             .split(" ", -1));
     private static final List<String> BUILT_IN_FILTERS =
-            List.of(("lowercase uppercase asciifolding trim elision cjk_width decimal_digit "
+            List.of(("lowercase uppercase asciifolding trim cjk_width decimal_digit "
                             + "scandinavian_folding arabic_normalization bengali_normalization german_normalization hindi_normalization "
                             + "indic_normalization persian_normalization scandinavian_normalization serbian_normalization sorani_normalization "
                             + "stop unique remove_duplicates reverse apostrophe classic snowball porter_stem kstem keyword_repeat ngram "
-                            + "edge_ngram shingle cjk_bigram word_delimiter word_delimiter_graph flatten_graph")
+                            + "shingle cjk_bigram word_delimiter word_delimiter_graph flatten_graph")
                     .split(" ", -1));
     private static final List<String> WORD_SYNONYMS =
             List.of("coat, jacket", "tee => shirt", "silk, wool, leather", "boots => boots, shoes", "red, blue => red");
@@ -96,7 +96,10 @@ final class AnalysisGenerator {
                         3,
                         () -> random.nextBoolean(85)
                                 ? random.pickElement(BUILT_IN_FILTERS)
-                                : createObject("type", "stemmer", "language", random.pickElement(STEMMERS))));
+                                : random.pickOne(
+                                        createObject("type", "stemmer", "language", random.pickElement(STEMMERS)),
+                                        createObject("type", "edge_ngram"),
+                                        createObject("type", "elision", "articles", List.of("l")))));
     }
 
     private ObjectNode createAnalyzer(boolean searchOnly) {

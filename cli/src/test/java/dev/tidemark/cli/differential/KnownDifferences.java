@@ -140,6 +140,9 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 && agreesWithoutKey(responses.request(), "time_zone")) {
             return Optional.of("time_zone with a basic_date bound");
         }
+        if (agreesWithAllCompletions(responses.request())) {
+            return Optional.of("prefix with more completions than max_expansions");
+        }
         if (differsOnlyInNegativeFractions(responses)) {
             return Optional.of("negative, fractional epoch_second");
         }
@@ -263,6 +266,16 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 expected.insert(i, fragment);
             }
         }
+    }
+
+    private boolean agreesWithAllCompletions(ObjectNode search) {
+        ObjectNode copy = search.deepCopy();
+        copy.findParents("max_expansions").stream()
+                .filter(parameters -> !parameters.has("fuzziness"))
+                .forEach(parameters -> ((ObjectNode) parameters).put("max_expansions", 1000));
+        return !index.isScored()
+                && !copy.equals(search)
+                && searcher.apply(copy).findDifference().isEmpty();
     }
 
     private boolean agreesWithoutKey(ObjectNode search, String key) {

@@ -46,8 +46,9 @@ final class RequestMinimizer {
         List<JsonNode> reductions = new ArrayList<>();
         if (node instanceof ObjectNode object) {
             for (String key : object.propertyNames()) {
-                // Without it, OpenSearch runs out of memory on a histogram of very large values.
-                if (!key.equals("min_doc_count")) {
+                // Without min_doc_count, OpenSearch runs out of memory on a histogram of very large values.
+                // Without max_expansions, a prefix can differ for another reason.
+                if (!key.equals("min_doc_count") && !key.equals("max_expansions")) {
                     reductions.add(createObject().setAll(object).without(key));
                 }
                 List<JsonNode> replacements =

@@ -52,6 +52,7 @@ final class AnalyzeOperation {
             int gap = CUSTOM_POSITION_GAP;
             if (normalizerName != null) {
                 analyzer = schema.getAnalyzers().getNormalizer(normalizerName);
+                gap = 0;
             } else if (analyzer == null && analyzerName == null && !fieldName.isEmpty()) {
                 analyzer = getFieldAnalyzer(schema, fieldName);
                 gap = schema.getAnalyzer().getPositionIncrementGap(fieldName);

@@ -192,9 +192,7 @@ final class ClusterLauncher {
                                 "-XX:MaxGCPauseMillis=30",
                                 "-XX:+UseTransparentHugePages",
                                 "--add-modules=jdk.incubator.vector"));
-        if (spec.enablesAssertions()) {
-            options.add("-ea");
-        }
+        options.addAll(spec.javaOptions());
         String userOptions =
                 System.getenv().getOrDefault("TIDEMARK_JAVA_OPTS", "").strip();
         if (!userOptions.isEmpty()) {

@@ -16,7 +16,7 @@ import java.util.TreeMap;
  *     CPU time than one for each. Those nodes cannot be killed or paused.
  * @param bitsPerSecond the cap of each direction of each link; 0 means no cap
  * @param heap the maximum heap of each node, such as {@code 1g}
- * @param enablesAssertions whether the nodes check Java assertions, including Lucene's
+ * @param javaOptions further options of each node's JVM
  * @param firstPort the first port of a new cluster; 0 selects a free block
  * @param stopsWithParent whether the cluster stops when the process that started it ends, however it ends
  * @param initialClassPath if not empty, the class path of another build, which runs each node until its first restart
@@ -31,7 +31,7 @@ public record LocalClusterSpec(
         Duration maxRoundTrip,
         long bitsPerSecond,
         String heap,
-        boolean enablesAssertions,
+        List<String> javaOptions,
         Map<String, String> settings,
         int firstPort,
         boolean stopsWithParent,
@@ -91,7 +91,7 @@ public record LocalClusterSpec(
         private Duration maxRoundTrip = Duration.ofMillis(250);
         private long bitsPerSecond = Units.parseBitsPerSecond("200mbit");
         private String heap = "1g";
-        private boolean enablesAssertions;
+        private List<String> javaOptions = List.of();
         private int firstPort;
         private boolean stopsWithParent = true;
         private String initialClassPath = "";
@@ -145,8 +145,8 @@ public record LocalClusterSpec(
             return this;
         }
 
-        public Builder enableAssertions() {
-            enablesAssertions = true;
+        public Builder javaOptions(String... options) {
+            javaOptions = List.of(options);
             return this;
         }
 
@@ -187,7 +187,7 @@ public record LocalClusterSpec(
                     maxRoundTrip,
                     bitsPerSecond,
                     heap,
-                    enablesAssertions,
+                    javaOptions,
                     Map.copyOf(settings),
                     firstPort,
                     stopsWithParent,
