@@ -10,6 +10,8 @@ import dev.tidemark.cli.differential.GeneratedComparison;
 import dev.tidemark.cli.differential.ServerPair;
 import dev.tidemark.cli.differential.ShopScenario;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.config.CoreSettings;
+import dev.tidemark.home.consensus.ConsensusSettings;
 import dev.tidemark.rig.audit.DiskFaults;
 import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.client.RestClient;
@@ -83,6 +85,9 @@ class OpenSearchDifferentialIT {
                                 .regionCount(1)
                                 .replicaCount(0)
                                 .indexNodeCount(3)
+                                // No node fails here, so frequent heartbeats would only cost CPU time.
+                                .setting(CoreSettings.TIMER_SCALE.key(), "5")
+                                .setting(ConsensusSettings.ELECTION_TIMEOUT.key(), "1s")
                                 .javaOptions("-ea", COMPILER_OPTION, CODE_CACHE_OPTION));
                 var client = new RestClient(1, Credentials.NONE)) {
             oracle = client.openTarget(process.awaitAddress());
