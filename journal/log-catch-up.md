@@ -2,6 +2,7 @@
 
 2027-01-08. **Decision:** after a rejection the leader probes with one entry at a time, and no request exceeds 512 KiB. A member
 with a backlog to apply lets a current one win the election. A starting node keeps only 256 MiB of the log that its store includes.
+Up to 32 requests are in flight, and the encoders take the row cache's page faults.
 
 ## Problem
 
@@ -64,3 +65,21 @@ requests in flight were not tried, and neither version was compared on separate 
 **The target of being current 5 s after the start is missed.** The outage and the start-up leave about 900,000 writes, and the store's
 last flush up to as many again. One writer thread applies about 150,000 a second. Flushing every few seconds would remove the second
 part, but multiplies the level-0 files at all times, to shorten a phase in which the node already protects writes. It was not built.
+
+## The writer thread was waiting for page faults
+
+In the ninth campaign, a restarted log node was current 6 to 20 s after it had logged its start, and 47 to 52 s with an empty disk, of which the checkpoint
+took 33 to 39 s. The first suspect was the window of 4 MiB. But a profile showed the applying thread waiting for the store's queue for half of its time, and the
+store's one writer spending 58% of its own on first touches of the row cache. Each page faulted twice, for a read and then for a write. The scan
+that warms the cache also ran whenever the queue was briefly short.
+
+The encoders now touch each bucket in parallel, and the scan waits until no large group has arrived for a second. A follower lacked 900,000 writes, with no further
+load. It shared six cores with its two peers, on a machine with a load of 110. Seconds from the line that logs its start; the first two rows ran alternately:
+
+| | may vote | holds the log | is current | CPU seconds of the writer |
+| --- | --- | --- | --- | --- |
+| Before | 3.2, 3.8, 3.5 | 10.1, 10.7, 9.9 | 16.6, 16.9, 15.8 | 13.4, 13.7, 12.9 |
+| Both changes to the row cache | 3.7, 4.0, 3.0 | 11.1, 9.7, 10.8 | 14.1, 11.7, 12.7 | 9.8, 8.2, 8.3 |
+| And 32 requests in flight, not 8 | 3.2, 2.7, 3.1 | 9.4, 8.8, 9.6 | 11.9, 11.5, 12.7 | 8.6, 8.0, 9.2 |
+
+Those cores were then saturated: 13 CPU seconds of encoding, 13 of JIT compilation, 8 in the writer, and about 10 in Ratis and gRPC.

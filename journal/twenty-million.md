@@ -27,7 +27,7 @@ are the candidates.
 The stall of the last row was no collection: the leader's longest pause was 40 ms. It began in the second in which a 20 s compaction ended. RocksDB
 then took 550 ms to start the next one, and the leader's I/O wait rose from 0.1 to 0.8 cores. We guessed that deleting the compaction's input files
 holds up the Raft log's fsync. A probe on another machine did not support that: while it deleted 1.5 GB at once, the longest fsync took 8, 7 and 14 ms,
-against 7, 9 and 6 with paced deletions. So we changed nothing, and the mechanism is still unknown.
+against 7, 9 and 6 with paced deletions. So we changed nothing; [write-stalls.md](write-stalls.md) continues this.
 
 A thread at 99% in `top -H` on every node cost us five minutes. That `top` reports the whole process on the main thread's line.
 

@@ -58,6 +58,9 @@ final class RatisConfiguration {
         GrpcConfigKeys.Server.setPort(properties, port);
 
         GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf(4 * MEBIBYTE));
+        // FollowerAppender's requests are small. With the default of 8, a copy of a backlog waits for each of the
+        // follower's syncs.
+        GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(properties, 32);
         // Checkpoints travel on the bulk lane, so Ratis only notifies the follower.
         Log.Appender.setInstallSnapshotEnabled(properties, false);
         Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);

@@ -73,7 +73,7 @@ final class Database implements AutoCloseable {
                 new ColumnFamilyDescriptor("sources".getBytes(UTF_8), options.sources));
         db = readOnly
                 ? RocksDB.openReadOnly(options.database, directory.toString(), descriptors, families)
-                : RocksDB.open(options.database, directory.toString(), descriptors, families);
+                : options.openDatabase(directory, descriptors, families);
         metadata = families.get(1);
         sources = families.get(2);
         dictionaries = new SourceDictionaries(db, sources, options.write);
@@ -168,6 +168,7 @@ final class Database implements AutoCloseable {
         EncodedUpdates encoded = EncodedUpdates.encodeUpdates(
                 updates, indexId -> dictionaries.findCodec(indexId, options.read), this::encodeBatch);
         for (EncodedUpdates.Change change : encoded.changes()) {
+            rowCache.touchBucket(change.key());
             if (change.source() != null) {
                 sourceCache.addValue(change.source());
             }

@@ -3,6 +3,7 @@ package dev.tidemark.home.store;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class RowCache implements AutoCloseable {
     private static final int HEADER_BYTES = 2;
     private static final int MAX_ENTRY_BYTES = BUCKET_BYTES / 2;
     private static final int LOCK_COUNT = 256;
+    private static final VarHandle INT_HANDLE = ValueLayout.JAVA_INT.varHandle();
 
     private final Arena arena = Arena.ofShared();
     private final long bucketCount;
@@ -56,6 +58,14 @@ final class RowCache implements AutoCloseable {
             }
         }
         return null;
+    }
+
+    /**
+     * Makes the page of the key's bucket resident, on any thread. After a start, those page faults would take over half of
+     * the one writer's time. The addition changes nothing; a read would only map the kernel's shared zero page.
+     */
+    void touchBucket(byte[] key) {
+        var _ = (int) INT_HANDLE.getAndAdd(buckets, computeBucketIndex(key) * BUCKET_BYTES, 0);
     }
 
     /** Replaces the key's value, or removes it if the row is too large. Evicts the oldest entries of a full bucket. */

@@ -1,5 +1,6 @@
 package dev.tidemark.home.store;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -8,15 +9,20 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.FlushJobInfo;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteOptions;
 
 /** Owns the native option objects of the document store, which outlive each database that is opened with them. */
@@ -26,6 +32,11 @@ final class StoreOptions implements AutoCloseable {
     private static final int BLOCK_BYTES = 4096;
     private static final int LEVEL0_FILE_COUNT = 6;
     private static final int LEVEL_SIZE_RATIO = 5;
+    private static final long DELETED_BYTES_PER_SECOND = 128 * MIB;
+    private static final long DELETION_STEP_BYTES = 4 * MIB;
+
+    /** When the files that await deletion exceed this share of the store, further ones are deleted at once. */
+    private static final double MAX_TRASH_RATIO = 0.5;
 
     static {
         RocksLibrary.loadLibrary();
@@ -86,6 +97,21 @@ final class StoreOptions implements AutoCloseable {
         // Only a live document's source is looked up, so the last level needs no filters.
         sources = createFamilyOptions(memtableBytes, new BlockBasedTableConfig().setNoBlockCache(true))
                 .setOptimizeFiltersForHits(true);
+    }
+
+    /**
+     * Opens a database that frees its obsolete table files in small steps. A file system that discards freed blocks would
+     * otherwise delay the Raft log's syncs after each compaction (journal/write-stalls.md). The deletions stop when the
+     * database closes, and continue at its next opening.
+     */
+    RocksDB openDatabase(Path directory, List<ColumnFamilyDescriptor> descriptors, List<ColumnFamilyHandle> families)
+            throws RocksDBException {
+        // The database keeps its own references to both native objects.
+        try (SstFileManager fileManager = new SstFileManager(
+                        Env.getDefault(), null, DELETED_BYTES_PER_SECOND, MAX_TRASH_RATIO, DELETION_STEP_BYTES);
+                DBOptions options = new DBOptions(database)) {
+            return RocksDB.open(options.setSstFileManager(fileManager), directory.toString(), descriptors, families);
+        }
     }
 
     private ColumnFamilyOptions createFamilyOptions(long memtableBytes, BlockBasedTableConfig tableConfig) {

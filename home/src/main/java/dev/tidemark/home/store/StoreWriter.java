@@ -30,9 +30,15 @@ public final class StoreWriter implements AutoCloseable {
 
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
 
+    /** About three times the size of a group at 30,000 writes/s. */
+    private static final int CATCH_UP_GROUP_BYTES = Math.min(FULL_GROUP_BYTES, 4 << 20);
+
+    private static final Duration WARMING_DELAY = Duration.ofSeconds(1);
+
     private final DocumentStore store;
     private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES);
     private final AtomicBoolean flushRequested = new AtomicBoolean();
+    private volatile long lastCatchUpNanos = System.nanoTime() - WARMING_DELAY.toNanos();
     private final ThreadEventLoop loop = new ThreadEventLoop("home-store-writer");
     private final ExecutorService encoders = Executors.newFixedThreadPool(
             // Compression limits a follower's catch-up. At the live rate, one thread at a time is busy.
@@ -96,6 +102,9 @@ public final class StoreWriter implements AutoCloseable {
         }
         group = new ArrayList<>();
         groupBytes = 0;
+        if (byteCount >= CATCH_UP_GROUP_BYTES) {
+            lastCatchUpNanos = System.nanoTime();
+        }
         CompletableFuture<EncodedUpdates> encoded =
                 CompletableFuture.supplyAsync(() -> store.encodeUpdates(updates), encoders);
         loop.execute(() -> {
@@ -117,7 +126,7 @@ public final class StoreWriter implements AutoCloseable {
 
     /** A node that is catching up needs the whole thread for its updates. */
     private void maybeWarmRowCache() {
-        if (MAX_QUEUED_BYTES - queueCapacity.availablePermits() < 3 * FULL_GROUP_BYTES) {
+        if (System.nanoTime() - lastCatchUpNanos >= WARMING_DELAY.toNanos()) {
             runIfUsable(store::warmRowCache);
         }
     }

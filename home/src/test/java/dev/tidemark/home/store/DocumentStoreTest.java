@@ -89,6 +89,25 @@ class DocumentStoreTest {
                 .isEqualTo(DocumentState.ofRecord(record)));
     }
 
+    /** The store truncates an obsolete file in steps, which must spare one that a checkpoint shares through a hard link. */
+    @Test
+    void deletesCompactedFilesWithoutTruncatingACheckpoint() throws IOException {
+        writeLargeTableFile();
+        Path original = findLargestTableFile();
+        long byteCount = Files.size(original);
+        store.createCheckpoint(directory.resolve("checkpoint"));
+        for (int fileCount = 1; fileCount < 7; fileCount++) {
+            writeLargeTableFile();
+        }
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> !Files.exists(original) && listFiles(".*\\.trash").isEmpty());
+        assertThat(byteCount).isGreaterThan(4 << 20);
+        assertThat(directory.resolve("checkpoint").resolve(original.getFileName()))
+                .hasSize(byteCount);
+        assertThat(corruptions).isEmpty();
+    }
+
     @Test
     void readsCompressedSourcesAndDeltasDuringWritesAndAfterRestart() throws Exception {
         Map<String, DocumentState> states = new HashMap<>();
@@ -261,6 +280,17 @@ class DocumentStoreTest {
             await().until(() ->
                     store.getDurablePosition().equals(store.getState().position()));
         }
+    }
+
+    private void writeLargeTableFile() {
+        List<DocumentRecord> records = new ArrayList<>();
+        for (int number = 0; number < 50; number++) {
+            byte[] source = new byte[100_000];
+            random.nextBytes(source);
+            records.add(new DocumentRecord.Put(++seqNo, INDEX_ID, "large" + number, 1, source));
+        }
+        store.writeUpdates(List.of(createUpdate(records)));
+        flushStore();
     }
 
     private void writeDocuments(int count) {
