@@ -3,6 +3,8 @@ package dev.tidemark.channel;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -13,7 +15,8 @@ import java.util.List;
  * @param preferredRelay the node itself if it is in the pool, because its stream then needs no network
  */
 record RelayAssignment(List<String> pool, String preferredRelay) {
-    static RelayAssignment assignRelays(Topology topology, NodeSpec node) {
+    /** {@code wanRelays} also feed their peers and forward the backfills, so they are the last to get a node. */
+    static RelayAssignment assignRelays(Topology topology, NodeSpec node, List<String> wanRelays) {
         List<String> relays = topology.listActiveNodes(node.region(), Role.RELAY);
         List<String> voters = topology.listVotingRelays(node.region());
         List<String> leaves =
@@ -22,8 +25,14 @@ record RelayAssignment(List<String> pool, String preferredRelay) {
         if (pool.isEmpty() || pool.contains(node.name())) {
             return new RelayAssignment(pool, node.name());
         }
-        int nodeIndex = topology.listNodes(node.region(), Role.INDEX).indexOf(node.name());
-        return new RelayAssignment(pool, pool.get(Math.floorMod(nodeIndex, pool.size())));
+        List<String> remoteNodes = new ArrayList<>(topology.listNodes(node.region(), Role.INDEX));
+        remoteNodes.removeAll(pool);
+        List<String> order = new ArrayList<>(pool);
+        wanRelays.stream()
+                .filter(pool::contains)
+                .findFirst()
+                .ifPresent(relay -> Collections.swap(order, pool.indexOf(relay), pool.size() - 1));
+        return new RelayAssignment(pool, order.get(Math.floorMod(remoteNodes.indexOf(node.name()), pool.size())));
     }
 
     /** Returns 0 for the preferred relay, 1 for another of the pool, and 2 for any other. */

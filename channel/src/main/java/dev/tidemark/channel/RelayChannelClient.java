@@ -55,7 +55,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
         totalWindowBytes = context.getHeapBudget().getBytes(Pool.RECEIVED_BATCHES);
         this.progress = new ProgressTracker(context.loop());
         subscriber = new Subscriber(context);
-        assignment = RelayAssignment.assignRelays(context.getTopology(), context.node());
+        assignment = RelayAssignment.assignRelays(context.getTopology(), context.node(), List.of());
         timers = List.of(
                 context.loop()
                         .schedulePeriodically(
@@ -85,8 +85,12 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     }
 
     private void updateSubscriptions() {
-        assignment = RelayAssignment.assignRelays(context.getTopology(), context.node());
         liveRelays = subscriber.listLiveSources(listRelays(), Role.RELAY);
+        List<String> wanRelays = liveRelays.stream()
+                .filter(relay -> relay.status().upstream().pullsWanCopy())
+                .map(relay -> relay.address().node())
+                .toList();
+        assignment = RelayAssignment.assignRelays(context.getTopology(), context.node(), wanRelays);
         progress.selectCurrent(liveRelays, 0, context.loop().getNanoTime());
         List.copyOf(subscriptions).forEach(ShardSubscription::updateRelay);
     }

@@ -42,8 +42,6 @@ import java.util.stream.IntStream;
  * {@code home-relay-1} and up.
  */
 public final class SimulatedChannel {
-    private static final Duration DISK_LATENCY = Duration.ofMillis(2);
-
     public final Simulation simulation;
     public final SimulatedNetwork network;
     public final Topology topology;
@@ -54,6 +52,7 @@ public final class SimulatedChannel {
     private final Map<String, Tick> syncedTicks = new TreeMap<>();
     private final Map<String, RelayChannelClient> clients = new TreeMap<>();
     private final Map<String, MeterRegistry> relayMetrics = new TreeMap<>();
+    private Duration diskLatency = Duration.ofMillis(2);
     private TestHistory history;
     private ShapedLink link;
     private long replayFloorSeqNo = Long.MAX_VALUE;
@@ -159,6 +158,10 @@ public final class SimulatedChannel {
         return getLink(relay).receivedSeqNo() == history.getHeadSeqNo();
     }
 
+    public void setDiskLatency(Duration latency) {
+        diskLatency = latency;
+    }
+
     public void setReplayFloor(long seqNo) {
         replayFloorSeqNo = seqNo;
     }
@@ -176,6 +179,11 @@ public final class SimulatedChannel {
 
     public void healLinks() {
         network.setPartition((_, _) -> false);
+    }
+
+    /** Leaves {@code logNode} running without further batches, as in a minority. */
+    public void stopCommits(String logNode) {
+        logNodes.remove(logNode);
     }
 
     public void commitBatch(Batch batch) {
@@ -220,8 +228,8 @@ public final class SimulatedChannel {
         });
     }
 
-    private static Executor createDiskExecutor(RoleContext context) {
-        return task -> context.loop().schedule(DISK_LATENCY, task);
+    private Executor createDiskExecutor(RoleContext context) {
+        return task -> context.loop().schedule(diskLatency, task);
     }
 
     private static NodeSpec createNode(String region, String suffix, Role role) {

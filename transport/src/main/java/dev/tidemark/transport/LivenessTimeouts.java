@@ -26,7 +26,7 @@ public final class LivenessTimeouts {
     /** The same for a source in another region. */
     public static final Duration WAN_SOURCE_TIMEOUT = WAN_HEARTBEAT_TIMEOUT.plus(POLL_INTERVAL);
 
-    /** The same while its frames arrive. A lost packet blocks the connection of the statuses for a round trip or two. */
+    /** The longest pause in the frames of a source whose statuses are lost. A lost packet blocks a connection for a round trip or two. */
     public static final Duration STREAMING_SOURCE_TIMEOUT = WAN_SOURCE_TIMEOUT.multipliedBy(2);
 
     /** A source lags if it lacks the position that another had this long ago. */

@@ -23,7 +23,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -201,18 +203,12 @@ public final class SegmentLog implements AutoCloseable {
      * {@code callback} on the event loop. Passes none if the log does not hold the next record.
      */
     public <T> void readBatches(long afterSeqNo, Function<Batch, T> mapper, Consumer<List<T>> callback) {
-        List<Batch> inMemory = new ArrayList<>();
-        long readBytes = 0;
-        for (Batch batch = findInMemory(afterSeqNo);
-                batch != null && readBytes < FLUSH_BYTES / 8;
-                batch = findInMemory(batch.lastSeqNo())) {
-            inMemory.add(batch);
-            readBytes += batch.payload().length;
-        }
+        List<Batch> inMemory = collectBatches(
+                afterSeqNo, seqNo -> Stream.ofNullable(findInMemory(seqNo)).toList());
         boolean readsDisk = inMemory.isEmpty() && afterSeqNo >= getServedStartSeqNo();
         diskExecutor.execute(() -> {
-            List<Batch> batches = readsDisk ? store.readBatches(afterSeqNo) : inMemory;
-            List<T> mapped = limitDecodedSize(batches).stream().map(mapper).toList();
+            List<Batch> batches = readsDisk ? collectBatches(afterSeqNo, store::readBatches) : inMemory;
+            List<T> mapped = batches.stream().map(mapper).toList();
             loop.execute(() -> {
                 if (mapped.isEmpty()) {
                     storedRanges = mergeRanges(store.listRanges());
@@ -331,15 +327,23 @@ public final class SegmentLog implements AutoCloseable {
         nextFlush.thenRun(() -> flush.complete(null));
     }
 
-    /** Returns a prefix with at least one batch, if there is one. Compressed size alone bounds nothing. */
-    private static List<Batch> limitDecodedSize(List<Batch> batches) {
-        int batchCount = 0;
-        for (long decodedBytes = 0;
-                batchCount < batches.size() && decodedBytes < MAX_DECODED_READ_BYTES;
-                batchCount++) {
-            decodedBytes += RecordCodec.getDecodedSize(batches.get(batchCount).payload());
+    /**
+     * Calls {@code reader} until it returns nothing, or the batches have {@link #MAX_DECODED_READ_BYTES}. A subscription
+     * has one read at a time, so it catches up only if that covers more of the log than arrives during the read.
+     */
+    private static List<Batch> collectBatches(long afterSeqNo, LongFunction<List<Batch>> reader) {
+        List<Batch> batches = new ArrayList<>(reader.apply(afterSeqNo));
+        long decodedBytes = 0;
+        for (int i = 0; i < batches.size(); i++) {
+            decodedBytes += RecordCodec.getDecodedSize(batches.get(i).payload());
+            if (decodedBytes >= MAX_DECODED_READ_BYTES) {
+                return batches.subList(0, i + 1);
+            }
+            if (i == batches.size() - 1) {
+                batches.addAll(reader.apply(batches.get(i).lastSeqNo()));
+            }
         }
-        return batches.subList(0, batchCount);
+        return batches;
     }
 
     private void evictTail(long expiredSeqNo) {

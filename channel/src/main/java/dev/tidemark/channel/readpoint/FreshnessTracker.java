@@ -33,7 +33,12 @@ final class FreshnessTracker {
     /** Returns the age of the newest probe that {@code tick} covers, or null if it covers none. */
     @Nullable
     Long findLagNanos(Tick tick) {
-        Map.Entry<Long, Long> sample = probeTimesBySeqNo.floorEntry(tick.seqNo());
+        return findLagNanos(tick.seqNo());
+    }
+
+    @Nullable
+    Long findLagNanos(long seqNo) {
+        Map.Entry<Long, Long> sample = probeTimesBySeqNo.floorEntry(seqNo);
         return sample == null ? null : loop.getNanoTime() - sample.getValue();
     }
 

@@ -55,6 +55,7 @@ public final class ReadPointService implements RelayObserver {
     private final EventLoop loop;
     private final String region;
     private final RegionStateLogger stateLogger;
+    private final LagLogger lagLogger;
     private final HomeClient home;
     private final Supplier<LinkStatus> linkStatus;
     private final FreshnessTracker freshness;
@@ -92,6 +93,7 @@ public final class ReadPointService implements RelayObserver {
         this.linkStatus = linkStatus;
         lastProposalNanos = loop.getNanoTime();
         freshness = new FreshnessTracker(loop);
+        lagLogger = new LagLogger(loop, freshness);
         replicas = new ReplicaTable(loop);
         laggingReplicas = new LaggingReplicaCache(region, replicas::getLiveReplicasByNode);
         register = new MaxRegister(context, disk, witnessDisk, diskExecutor, freshness, laggingReplicas);
@@ -358,6 +360,8 @@ public final class ReadPointService implements RelayObserver {
         if (register.isRecovered() || historyMismatch) {
             RegionStatus status = getRegionStatus();
             stateLogger.logChanges(status);
+            store.findCatalog(status.point().catalogSeqNo())
+                    .ifPresent(catalog -> lagLogger.logStages(status, register.getSyncedTick(), catalog));
             home.callLeader(Lane.CONTROL, new RegionReport(status), false, HOME_TIMEOUT);
         }
         if (register.isJoining() && register.hasReachedFloor()) {

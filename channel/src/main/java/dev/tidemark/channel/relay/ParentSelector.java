@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,12 +88,11 @@ final class ParentSelector {
         return historyMismatch;
     }
 
-    /** Returns whether the relay reaches the leader, and a follower is its parent only by preference. */
-    boolean bypassesLeader() {
-        return prefersFollowers
-                && upstreams.stream()
-                        .anyMatch(source -> source.address().role() == Role.LOG
-                                && source.status().upstream().reachesLeader());
+    /** Returns whether the relay reaches the leader, also if a follower is its parent. */
+    boolean reachesLeader() {
+        return upstreams.stream()
+                .anyMatch(source -> source.address().role() == Role.LOG
+                        && source.status().upstream().reachesLeader());
     }
 
     /** Returns the reachable sources that share this relay's history, nearest first. */
@@ -110,10 +110,13 @@ final class ParentSelector {
         }
     }
 
-    /** Returns the best source now, given the present {@code parent}, or empty if none has anything to offer. */
-    Optional<Selection> selectParent(@Nullable Address parent, boolean logWritable) {
+    /**
+     * Returns the best source now, given the present {@code parent}, or empty if none has anything to offer. A change of
+     * parents doubles the stream for a moment, so with a {@code busy} log, a preference alone moves no WAN stream.
+     */
+    Optional<Selection> selectParent(@Nullable Address parent, boolean logWritable, boolean busy) {
         detectPause();
-        refreshSources(parent);
+        refreshSources(parent, busy);
         if (state == State.WARMING_UP && !hasElapsed(stateStartNanos, LivenessTimeouts.RELAY_WARM_UP)) {
             return Optional.empty();
         }
@@ -235,7 +238,7 @@ final class ParentSelector {
         return sources;
     }
 
-    private void refreshSources(@Nullable Address parent) {
+    private void refreshSources(@Nullable Address parent, boolean busy) {
         long nowNanos = context.loop().getNanoTime();
         historyMismatch = false;
         peers = listCompatibleSources(listPeerNodes(), Role.RELAY);
@@ -245,9 +248,16 @@ final class ParentSelector {
             return;
         }
         List<Source> logNodes = listCompatibleSources(context.getTopology().listLogNodes(), Role.LOG);
-        Stream<Source> direct = logNodeProgress.selectCurrent(logNodes, 0, nowNanos).stream()
-                .sorted(Comparator.comparing(
-                                (Source source) -> source.status().upstream().reachesLeader() == prefersFollowers)
+        List<Source> currentLogNodes = logNodeProgress.selectCurrent(logNodes, 0, nowNanos);
+        // Another log node would send the parent's backlog again, over the link that has caused it.
+        Predicate<Source> sendsBacklog = source -> source.address().equals(parent)
+                && (source.getProgressSeqNo() > log.getHeadSeqNo() || subscriber.isLinkCongested(source.address()));
+        Stream<Source> direct = logNodes.stream()
+                .filter(sendsBacklog.or(currentLogNodes::contains))
+                .sorted(Comparator.comparing((Source source) -> !(busy
+                                && source.address().equals(parent)
+                                && !context.isInRegion(source.address().node())))
+                        .thenComparing(source -> source.status().upstream().reachesLeader() == prefersFollowers)
                         .thenComparing(preferParent(parent)));
         Stream<Source> indirect = listCompatibleSources(listRemoteRelays(), Role.RELAY).stream()
                 .filter(this::isIndirectRoute)
@@ -266,7 +276,9 @@ final class ParentSelector {
         // Log nodes without their leader may be a minority that commits nothing, and they cannot take writes or probes.
         boolean leaderMissing = isLeaderMissing();
         upstreams = reachable.stream()
-                .filter(source -> current.contains(source) || source.status().getHeadSeqNo() > log.getHeadSeqNo())
+                .filter(source -> current.contains(source)
+                        || sendsBacklog.test(source)
+                        || source.status().getHeadSeqNo() > log.getHeadSeqNo())
                 .sorted(Comparator.comparing(
                         source -> leaderMissing && !source.status().upstream().reachesLeader()))
                 .toList();

@@ -24,6 +24,7 @@ import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -176,6 +177,8 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         List<Source> followers = selector.listSources().stream()
                 .filter(source -> source.address().role() == Role.LOG
                         && !source.status().upstream().reachesLeader())
+                .sorted(Comparator.comparing(
+                        source -> source.address().equals(parent.get().address())))
                 .toList();
         return followers.isEmpty() ? List.of(parent.get()) : followers;
     }
@@ -194,7 +197,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         boolean hadMismatch = selector.hasHistoryMismatch();
         boolean logWritable = !log.isFailing() && log.getUnsyncedBytes() < WINDOW_BYTES / 2;
         ParentSelector.Selection selection =
-                selector.selectParent(parent, logWritable).orElse(null);
+                selector.selectParent(parent, logWritable, publisher.isBusy()).orElse(null);
         if (selector.hasHistoryMismatch() && !hadMismatch) {
             LOG.error(
                     "a source has a history that conflicts with this relay's at seqNo {}; it is not used",
@@ -270,7 +273,12 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         Source parent = findParent().orElse(null);
         if (parent == null
                 || parent.status().upstream().path().contains(context.node().name())) {
-            return new Upstream(false, false, false, selector.getAccess(), List.of(), 0);
+            // A peer that took over during a change of log nodes would pull a second copy over the same link.
+            boolean resubscribing = successor != null
+                    && !successor.isClosed()
+                    && !isPeer(successor.getSource())
+                    && selector.getAccess() != Upstream.Access.NONE;
+            return new Upstream(false, false, resubscribing, selector.getAccess(), List.of(), 0);
         }
         Upstream above = parent.status().upstream();
         List<String> path = new ArrayList<>(above.path());
@@ -279,7 +287,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         }
         return new Upstream(
                 above.connected(),
-                above.reachesLeader() || (parent.address().role() == Role.LOG && selector.bypassesLeader()),
+                above.reachesLeader() || (parent.address().role() == Role.LOG && selector.reachesLeader()),
                 !isPeer(parent.address()),
                 selector.getAccess(),
                 List.copyOf(path),

@@ -100,6 +100,16 @@ final class FrameSender {
         }
     }
 
+    /** Names what limits the stream, for a log message. */
+    String describeLimit() {
+        if (sentBytes >= creditBytes) {
+            return "credit";
+        }
+        String delay =
+                Duration.ofNanos(context.loop().getNanoTime() - newestEchoNanos).toMillis() + " ms round trip";
+        return pacer == null ? delay : delay + " at " + Math.round(pacer.getBytesPerSecond() * 8e-6) + " Mbit/s";
+    }
+
     boolean isDrained() {
         return unacknowledged.isEmpty();
     }

@@ -44,6 +44,14 @@ abstract class LogCursor<T> {
     /** Sends whatever {@link #consumeItem} has buffered. */
     abstract void flushBuffer(FrameSender sender);
 
+    long getAfterSeqNo() {
+        return afterSeqNo;
+    }
+
+    boolean isReading() {
+        return reading;
+    }
+
     boolean isAtHole() {
         return atHole;
     }

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,8 @@ public final class Publisher implements AutoCloseable {
     /** From this rate on, partial frames do not wait, so that less remains to be indexed when their tick arrives. */
     private static final long BUSY_BYTES_PER_SECOND = 5_000_000;
 
+    private static final int MAX_LOGGED_SUBSCRIPTION_COUNT = 16;
+
     private record Subscription(Address subscriber, Subscribe request, FrameSender sender, LogCursor<?> cursor) {}
 
     private final RoleContext context;
@@ -63,6 +66,8 @@ public final class Publisher implements AutoCloseable {
     private final LogRate logRate = new LogRate();
     private final Counter retransmitCounter;
     private final List<EventLoop.Timer> timers;
+    private final LogBackoff backlogBackoff = new LogBackoff();
+    private long previousHeadSeqNo;
     private long lastFlushNanos;
     private long burstBytes;
 
@@ -82,6 +87,7 @@ public final class Publisher implements AutoCloseable {
         timers = List.of(
                 loop.schedulePeriodically(TIMER_INTERVAL, this::serveSubscriptions),
                 loop.schedulePeriodically(Duration.ofSeconds(1), () -> {
+                    logBacklogs();
                     logRate.endSecond(log.getHeadSeqNo());
                     decodedLog.releaseIdleBatches();
                 }));
@@ -111,6 +117,11 @@ public final class Publisher implements AutoCloseable {
                 sendAvailable(subscription);
             }
         }
+    }
+
+    /** Returns whether the log has recently grown so fast that a second copy might not fit a WAN link. */
+    public boolean isBusy() {
+        return logRate.getPeakBytesPerSecond() >= BUSY_BYTES_PER_SECOND / 2;
     }
 
     /** Moves the head of the log past a gap. Subscriptions end when they reach the hole. */
@@ -212,6 +223,39 @@ public final class Publisher implements AutoCloseable {
         }
     }
 
+    /** Logs the subscriptions that have not been sent what the log held at the previous call. */
+    private void logBacklogs() {
+        List<Subscription> lagging = subscriptions.values().stream()
+                .filter(subscription -> subscription.cursor().getAfterSeqNo() < previousHeadSeqNo)
+                .toList();
+        previousHeadSeqNo = log.getHeadSeqNo();
+        List<String> descriptions = lagging.stream()
+                .filter(subscription ->
+                        !hasOlderGeneration(subscription.request().filter()))
+                .limit(MAX_LOGGED_SUBSCRIPTION_COUNT)
+                .map(this::describeBacklog)
+                .toList();
+        if (backlogBackoff.shouldLog(!descriptions.isEmpty(), context.loop().getNanoTime())) {
+            LOG.info(
+                    "{} of {} subscriptions are over 1 s behind; unsent records and limit, without rebuilds: {}",
+                    lagging.size(),
+                    subscriptions.size(),
+                    descriptions);
+        }
+    }
+
+    private String describeBacklog(Subscription subscription) {
+        ShardFilter filter = subscription.request().filter();
+        return "%s%s=%d (%s)"
+                .formatted(
+                        subscription.subscriber().node(),
+                        filter == null ? "" : "/" + filter.indexId() + "-" + filter.generation(),
+                        log.getHeadSeqNo() - subscription.cursor().getAfterSeqNo(),
+                        subscription.cursor().isReading()
+                                ? "log read"
+                                : subscription.sender().describeLimit());
+    }
+
     private boolean isLocalRelay(Subscription subscription) {
         return subscription.request().filter() == null
                 && context.isInRegion(subscription.subscriber().node());
@@ -238,12 +282,13 @@ public final class Publisher implements AutoCloseable {
     }
 
     /** Returns whether an older generation of the same index subscribes, which then probably serves the region. */
-    private boolean hasOlderGeneration(ShardFilter filter) {
-        return subscriptions.values().stream()
-                .map(subscription -> subscription.request().filter())
-                .anyMatch(other -> other != null
-                        && other.indexId() == filter.indexId()
-                        && other.generation() < filter.generation());
+    private boolean hasOlderGeneration(@Nullable ShardFilter filter) {
+        return filter != null
+                && subscriptions.values().stream()
+                        .map(subscription -> subscription.request().filter())
+                        .anyMatch(other -> other != null
+                                && other.indexId() == filter.indexId()
+                                && other.generation() < filter.generation());
     }
 
     private boolean hasConflict(Subscribe request) {

@@ -10,6 +10,9 @@ import java.time.Duration;
 final class SendPacer {
     private static final long TARGET_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
+    /** A backfill, TCP's own pacing or a busy host causes a shorter delay, although the link has room for the log. */
+    private static final long SATURATED_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+
     /** The time beyond a round trip in which TCP repairs a loss. Sending stops while the link is silent for longer. */
     private static final long MAX_DELAY_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -100,6 +103,10 @@ final class SendPacer {
         waiting = false;
     }
 
+    double getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+
     void chargeBytes(long bytes) {
         budgetBytes -= bytes;
     }
@@ -148,15 +155,23 @@ final class SendPacer {
     private double computeNextRate(double deliveredBytesPerSecond, long nowNanos) {
         // One blocked round may be a pause of the subscriber, after which the link is as fast as before.
         boolean backlogged = limited || (blocked && previouslyBlocked);
-        double carriedRate = (backlogged ? MIN_DECREASE_FACTOR : SMOOTHING_RATE_FACTOR)
-                * Math.min(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
+        long queueNanos = roundMinimumNanos - baseNanos;
+        double steadyRate = Math.min(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
+        double carriedRate = (backlogged ? MIN_DECREASE_FACTOR : SMOOTHING_RATE_FACTOR) * steadyRate;
+        if (!blocked && queueNanos < SATURATED_DELAY_NANOS) {
+            double catchUpRate =
+                    SMOOTHING_RATE_FACTOR * Math.min(steadyRate, (double) logRate.getSustainedBytesPerSecond());
+            carriedRate = Math.max(carriedRate, catchUpRate);
+        }
         double floorRate = Math.min(
                 floorBytesPerSecond.addSample(carriedRate, nowNanos),
                 SMOOTHING_RATE_FACTOR * logRate.getPeakBytesPerSecond());
-        if (!backlogged) {
-            return Math.max(bytesPerSecond, carriedRate);
-        }
-        long queueNanos = roundMinimumNanos - baseNanos;
+        return backlogged
+                ? Math.max(floorRate, computeRateFromDelay(deliveredBytesPerSecond, queueNanos))
+                : Math.max(bytesPerSecond, carriedRate);
+    }
+
+    private double computeRateFromDelay(double deliveredBytesPerSecond, long queueNanos) {
         // On a slow link, a single frame delays the next message.
         double targetNanos = TARGET_DELAY_NANOS
                 + Math.min((double) SAMPLE_END_NANOS, PROBE_BYTES * NANOS_PER_SECOND / bytesPerSecond);
@@ -164,8 +179,8 @@ final class SendPacer {
             // A loss holds deliveries back in one round, and releases them in the next.
             double capacity = Math.max(deliveredBytesPerSecond, previousDeliveredBytesPerSecond);
             double drainingRate = Math.max(MIN_DECREASE_FACTOR, 1 - queueNanos / NANOS_PER_SECOND) * capacity;
-            growth = 0;
-            return Math.min(bytesPerSecond, Math.max(floorRate, drainingRate));
+            growth /= 2;
+            return Math.min(bytesPerSecond, drainingRate);
         }
         growth = bytesPerSecond < INITIAL_BYTES_PER_SECOND
                 ? Math.min(MAX_RECOVERY_GROWTH, growth * (1 + MAX_RECOVERY_GROWTH) + GROWTH_STEP)

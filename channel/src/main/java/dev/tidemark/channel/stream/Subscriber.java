@@ -192,12 +192,16 @@ public final class Subscriber implements AutoCloseable {
         dispatch(frame.subscriptionId(), stream -> stream.handleFrame(frame));
     }
 
+    /**
+     * A source sends frames only while it receives credits. Frames that have outlasted its statuses show a lossy link, so
+     * they may pause for as long.
+     */
     private boolean isStreaming(Source source) {
-        long nowNanos = context.loop().getNanoTime();
-        return source.streamedSeqNo() > 0
-                && nowNanos - source.lastArrivalNanos() < STREAM_GAP_NANOS
-                && nowNanos - source.receivedNanos()
-                        < context.loop().scaleTimeout(LivenessTimeouts.STREAMING_SOURCE_TIMEOUT.toNanos());
+        long timeoutNanos = Math.clamp(
+                source.lastArrivalNanos() - source.receivedNanos(),
+                STREAM_GAP_NANOS,
+                context.loop().scaleTimeout(LivenessTimeouts.STREAMING_SOURCE_TIMEOUT.toNanos()));
+        return source.streamedSeqNo() > 0 && context.loop().getNanoTime() - source.lastArrivalNanos() < timeoutNanos;
     }
 
     private void handleStatus(Address sender, SourceStatus status) {

@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The live stream and backfills on one link with a round trip of 250 ms, in virtual time. */
 class SharedLinkTest {
@@ -44,6 +45,7 @@ class SharedLinkTest {
     private final Map<Integer, byte[]> payloadsByKilobytes = new HashMap<>();
     private int liveMegabits = 70;
     private boolean bursty;
+    private int maxJitterMs;
     private long bulkBytes;
 
     SharedLinkTest() {
@@ -119,6 +121,71 @@ class SharedLinkTest {
 
         assertThat(runLiveStream("recovered", 4).maxLagMs()).isLessThan(2_000);
         assertThat(runLiveStream("current", 1).maxLagMs()).isLessThan(350);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 80})
+    void catchesUpBesideABackfillAfterALongSlowdown(int jitterMs) {
+        liveMegabits = 82;
+        bursty = true;
+        startBackfill();
+        runLiveStream("start", 5);
+        maxJitterMs = jitterMs;
+        link.setCapacity(75);
+        runLiveStream("slowdown", 6);
+        link.setCapacity(200);
+
+        assertThat(runLiveStream("recovered", 8).maxLagMs()).isLessThan(3_000);
+        assertThat(runLiveStream("current", 1).maxLagMs()).isLessThan(700);
+    }
+
+    @Test
+    void keepsAParentWithABacklogWhoseStatusesAreDelayed() {
+        runLiveStream("start", 1);
+        link.setCapacity(20);
+        runLiveStream("slowdown", 3);
+        link.setCapacity(100);
+        runLiveStream("backlog", 1);
+        String parent = channel.getLink("eu-1").parentNode();
+        link.stallControlLane(parent, "eu-1", Duration.ofMillis(800));
+        channel.simulation.addInvariant(
+                () -> assertThat(channel.getLink("eu-1").parentNode()).isEqualTo(parent));
+        runLiveStream("stall", 2);
+    }
+
+    @Test
+    void keepsDeliveringOnALinkThatIsFarSlowerThanTheLog() {
+        liveMegabits = 10;
+        runLiveStream("start", 5);
+        link.setCapacity(2.5);
+
+        assertThat(runLiveStream("2.5 Mbit/s", 20).maxLagMs()).isLessThan(16_500);
+        assertThat(link.pollMaxQueueMillis()).isLessThan(5_000);
+    }
+
+    @Test
+    void absorbsTheWritesThatAPausedGatewayHasHeld() {
+        link.setQueueing(Queueing.PER_HOST);
+        runLiveStream("start", 5);
+        liveMegabits = 210;
+        runLiveStream("burst", 3);
+        liveMegabits = 70;
+
+        assertThat(runLiveStream("after burst", 5).maxLagMs()).isLessThan(2_000);
+    }
+
+    @Test
+    void returnsToTheLeaderOnlyOnceTheLogIsNotBusy() {
+        runLiveStream("start", 2);
+        channel.network.getProcess("home-1").pause();
+        runLiveStream("pause", 2);
+        channel.network.getProcess("home-1").resume();
+        runLiveStream("resumed", 2);
+        assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("home-2");
+
+        liveMegabits = 1;
+        runLiveStream("low rate", 15);
+        assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("home-1");
     }
 
     @Test
@@ -203,6 +270,8 @@ class SharedLinkTest {
         lagsMs.clear();
         bulkBytes = 0;
         for (int i = 1; i <= seconds * BATCHES_PER_SECOND; i++) {
+            double phase = Math.abs(Math.sin(channel.simulation.getNanoTime() * 2e-9));
+            link.setAddedDelay(Duration.ofMillis((long) (maxJitterMs * phase)));
             double sizeFactor = bursty ? random.nextExponential() : 1;
             int kilobytes = (int) Math.round(sizeFactor * liveMegabits * 1e3 / 8 / BATCHES_PER_SECOND);
             byte[] payload = payloadsByKilobytes.computeIfAbsent(

@@ -17,6 +17,7 @@ import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,7 @@ class CandidateSelectorTest {
     private final ReplicaTable table = new ReplicaTable(simulation.createLoop());
     private Tick registerTick = Tick.ZERO;
     private Tick point = createTick(POINT);
+    private LongFunction<Optional<Catalog>> catalogs = this::findCatalog;
     private boolean hasOtherIndex;
 
     @Test
@@ -143,6 +145,26 @@ class CandidateSelectorTest {
         assertThat(selectTickNumber(5_000)).isEmpty();
     }
 
+    @Test
+    void startsARegionAtARolledBackGenerationOnlyWithEveryShard() {
+        point = Tick.ZERO;
+        IndexMetadata index = SimulatedRegion.createIndex(1, 2);
+        IndexMetadata rolledBack = new IndexMetadata(
+                index.id(),
+                index.name(),
+                List.of(index.generations().getFirst().withPublicNumber(3)),
+                index.activeGenerations(),
+                null);
+        Catalog catalog =
+                new Catalog(1, History.EMPTY, new Topology("us", List.of()), List.of(rolledBack), Settings.DEFAULTS);
+        catalogs = seqNo -> Optional.of(catalog).filter(_ -> seqNo > 0);
+        report("former-holder", createReplica(1, 0, FOLLOWING, 0, 4));
+        assertThat(selectTickNumber(10)).isEmpty();
+
+        report("index-1", createReplica(1, 1, FOLLOWING, 0, 4));
+        assertThat(selectTickNumber(10)).contains(4L);
+    }
+
     private void reportOtherIndex(long... tickNumbers) {
         hasOtherIndex = true;
         List<Tick> ticks = createReplica(1, 0, FOLLOWING, 0, tickNumbers).heldTicks();
@@ -150,7 +172,7 @@ class CandidateSelectorTest {
     }
 
     private Optional<Long> selectTickNumber(long syncedTickNumber) {
-        return new CandidateSelector(SimulatedRegion.REGION, table, this::findCatalog, point, registerTick)
+        return new CandidateSelector(SimulatedRegion.REGION, table, catalogs, point, registerTick)
                 .selectCandidate(createTick(syncedTickNumber))
                 .map(Tick::number);
     }

@@ -82,6 +82,46 @@ class RelayTreeTest {
     }
 
     @Test
+    void keepsOneWanCopyWhenItsLogNodeFails() {
+        SimulatedChannel channel = new SimulatedChannel(2, Map.of(), 3, "eu").startNodes();
+        channel.network.getProcess("eu-1").pause();
+        channel.runWrites(Duration.ofSeconds(6));
+        channel.network.getProcess("eu-1").resume();
+        channel.runWrites(Duration.ofSeconds(3));
+        long wanBytes = channel.getLink("eu-1").liveWanBytes();
+
+        channel.killNode("home-1");
+        channel.runWrites(Duration.ofSeconds(2));
+
+        assertThat(channel.getLink("eu-2").parentNode()).isEqualTo("home-2");
+        assertThat(channel.getLink("eu-1").liveWanBytes()).isEqualTo(wanBytes);
+    }
+
+    @Test
+    void shardsAvoidTheRelayThatPullsTheWanCopy() {
+        SimulatedChannel channel = new SimulatedChannel(3, Map.of(), 3, "eu").startNodes();
+        IntStream.range(0, 6).forEach(i -> channel.subscribeShard("eu", i, 6));
+        channel.runWrites(Duration.ofSeconds(11));
+
+        assertThat(EU_RELAYS).map(channel::countSubscriptions).containsExactly(2, 0, 6);
+    }
+
+    /** The log grows by 10 MB/s, and each read waits 60 ms for a CPU. */
+    @Test
+    void shardCatchesUpThroughARelayWhoseReadsAreDelayed() {
+        SimulatedChannel channel = new SimulatedChannel(11, Map.of(), 1, "eu").startNodes();
+        channel.setDiskLatency(Duration.ofMillis(60));
+        CheckedShard shard = channel.subscribeShard("eu", 0, 1);
+        for (int i = 0; i < 70; i++) {
+            shard.setReleasing(i >= 45);
+            channel.commitBatch(channel.getHistory().addDocuments(5, 105_000, true));
+            channel.commitBatch(channel.getHistory().addDocuments(5, 105_000, true));
+            channel.simulation.runFor(Duration.ofMillis(100));
+        }
+        channel.waitUntil(shard::isCurrent, Duration.ofMillis(300));
+    }
+
+    @Test
     void shardsUseLeafRelaysAndReturnToTheirOwnAfterItsRestart() {
         SimulatedChannel channel = new SimulatedChannel(3, Map.of(), 6, "eu").startNodes();
         List<CheckedShard> shards = IntStream.range(0, 6)
@@ -127,6 +167,17 @@ class RelayTreeTest {
         assertThat(channel.getLink("eu-1").parentRegion()).isEqualTo("home");
 
         channel.runWrites(Duration.ofSeconds(3));
+        assertThat(channel.getLink("eu-3").routeToHome()).containsExactly("asia-1");
+    }
+
+    @Test
+    void feedsThroughAnotherRegionBeforeTheLeaderTimeoutIfItsOnlyLogNodeIsBehind() {
+        SimulatedChannel channel = new SimulatedChannel(3, Map.of(), 3, "eu", "asia").startNodes();
+        channel.stopCommits("home-3");
+        channel.runWrites(SECOND);
+        channel.network.setPartition((from, to) -> from.startsWith("eu") && to.matches("home-[12]"));
+        channel.runWrites(Duration.ofSeconds(2));
+
         assertThat(channel.getLink("eu-3").routeToHome()).containsExactly("asia-1");
     }
 

@@ -8,6 +8,11 @@ import java.util.List;
 
 /** The received batches of one subscription, bounded by its credit, and the choice of ticks to open. */
 final class BatchQueue {
+    /** The read point waits for a whole step, so a step has at most this many ticks, or this fraction of the queue. */
+    private static final int MAX_STEP_TICK_COUNT = 8;
+
+    private static final double MAX_STEP_RATIO = 1.0 / 8;
+
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private long receivedSeqNo;
 
@@ -26,11 +31,13 @@ final class BatchQueue {
     }
 
     /**
-     * Removes the batches up to the next tick to open, or all of them if no tick is queued. That tick is the queued
-     * one of the highest level, so replicas that are behind by different amounts still open common ticks, and the last
-     * tick received is never skipped. The published point is never skipped either.
+     * Removes the batches up to the next tick to open, or all of them if no tick is queued. That tick has the highest
+     * level within a step, so replicas that are behind by different amounts still open common ticks, and the last tick
+     * received is never skipped. The published point is never skipped either.
      */
     List<Batch> takeStep(long pointSeqNo) {
+        long tickCount = batches.stream().filter(batch -> batch.tick() != null).count();
+        long stepTickCount = Long.highestOneBit(Math.max(MAX_STEP_TICK_COUNT, (long) (tickCount * MAX_STEP_RATIO)));
         int stepSize = batches.size();
         int highestLevel = -1;
         int batchCount = 0;
@@ -40,6 +47,9 @@ final class BatchQueue {
             if (tick != null && tick.getLevel() > highestLevel) {
                 highestLevel = tick.getLevel();
                 stepSize = batchCount;
+                if (tick.number() % stepTickCount == 0) {
+                    break;
+                }
             }
         }
         List<Batch> step = new ArrayList<>(stepSize);

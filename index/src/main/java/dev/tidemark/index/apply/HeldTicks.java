@@ -11,7 +11,11 @@ import java.util.function.Consumer;
 
 /** The exact snapshots of one replica, by tick. {@link #acquireTick} is thread-safe; the rest is for the event loop. */
 public final class HeldTicks {
-    private static final int TICKS_PER_LEVEL = 2;
+    /**
+     * By level; the last count is for all higher ones. Every tick thus stays for 16 more, in which a relay can publish
+     * it, and every eighth for 128, in which a shard that is behind can reach it.
+     */
+    private static final int[] TICK_COUNTS = {8, 8, 8, 8, 4, 2};
 
     private final ConcurrentNavigableMap<Long, HeldTick> ticks = new ConcurrentSkipListMap<>();
     private final Consumer<HeldTick> releaser;
@@ -52,7 +56,7 @@ public final class HeldTicks {
     }
 
     /**
-     * Keeps the newest two ticks of each level above the point, the newest tick at or before the point, and the ticks
+     * Keeps the newest ticks of each level above the point, the newest tick at or before the point, and the ticks
      * from {@code recentPointSeqNo} to the point, which reads in flight may use.
      */
     public void pruneTicks(long recentPointSeqNo, long pointSeqNo) {
@@ -61,7 +65,8 @@ public final class HeldTicks {
         for (HeldTick held : new ArrayList<>(ticks.descendingMap().values())) {
             boolean kept;
             if (held.getSeqNo() > pointSeqNo) {
-                kept = ++countByLevel[held.state().tick().getLevel()] <= TICKS_PER_LEVEL;
+                int level = held.state().tick().getLevel();
+                kept = ++countByLevel[level] <= TICK_COUNTS[Math.min(level, TICK_COUNTS.length - 1)];
             } else {
                 kept = newestAtPoint || held.getSeqNo() >= recentPointSeqNo;
                 newestAtPoint = false;

@@ -3,23 +3,68 @@ package dev.tidemark.index.apply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.index.store.ShardState;
+import dev.tidemark.index.store.Snapshot;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TickPolicyTest {
     @Test
     void skipsOnlyLowLevelsAndEndsAtTheLastTick() {
-        assertThat(listOpenedTicks(5, 23, 0)).containsExactly(16L, 20L, 22L, 23L);
+        assertThat(listOpenedTicks(5, 23, 0)).containsExactly(8L, 16L, 20L, 22L, 23L);
+    }
+
+    @Test
+    void takesLongStepsThroughALongQueue() {
+        assertThat(listOpenedTicks(1, 10_000, 0))
+                .startsWith(1024L)
+                .endsWith(10_000L)
+                .hasSizeLessThan(80);
+    }
+
+    @Test
+    void keepsEveryTickUntilARelayCanHavePublishedIt() {
+        for (long number = 16; number < 300; number++) {
+            assertThat(listHeldTicks(number)).contains(number - 15);
+        }
+    }
+
+    /** The slow replica starts each step with {@code lagTickCount} ticks in its queue. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 40, 100})
+    void sharesEveryEighthTickWithAReplicaThatIsBehind(int lagTickCount) {
+        BatchQueue queue = new BatchQueue(0);
+        long headNumber = 0;
+        long pointNumber = 0;
+        for (long openedNumber = 0; openedNumber < 300; ) {
+            while (headNumber < openedNumber + lagTickCount) {
+                queue.addBatch(createTickBatch(++headNumber));
+            }
+            openedNumber = queue.takeStep(pointNumber).getLast().lastSeqNo();
+            assertThat(openedNumber - pointNumber).isLessThanOrEqualTo(8);
+            if (listHeldTicks(openedNumber + lagTickCount).contains(openedNumber)) {
+                pointNumber = openedNumber;
+            }
+        }
+    }
+
+    @Test
+    void holdsFewTicksThroughALongStallOfThePoint() {
+        assertThat(listHeldTicks(20_000)).hasSizeLessThan(60);
     }
 
     @Test
     void neverSkipsThePoint() {
-        assertThat(listOpenedTicks(5, 17, 7)).containsExactly(7L, 16L, 17L);
+        assertThat(listOpenedTicks(5, 17, 7)).containsExactly(7L, 8L, 16L, 17L);
     }
 
     @Test
@@ -49,6 +94,20 @@ class TickPolicyTest {
             opened.add(step.getLast().lastSeqNo());
         }
         return opened;
+    }
+
+    /** Returns the ticks of a replica that has opened all through {@code lastNumber}, while the point stayed at 0. */
+    private static List<Long> listHeldTicks(long lastNumber) {
+        // Only equals is called, and no two ticks share a snapshot.
+        Snapshot snapshot = (Snapshot) Proxy.newProxyInstance(
+                Snapshot.class.getClassLoader(), new Class<?>[] {Snapshot.class}, (_, _, _) -> false);
+        HeldTicks ticks = new HeldTicks(_ -> {});
+        for (long number = 1; number <= lastNumber; number++) {
+            ticks.addTick(
+                    new HeldTick(new ShardState(new Tick(number, number, 0), History.EMPTY, 0, null, null), snapshot));
+            ticks.pruneTicks(0, 0);
+        }
+        return ticks.listTicks(Long.MAX_VALUE).stream().map(Tick::number).toList();
     }
 
     private static Batch createTickBatch(long number) {

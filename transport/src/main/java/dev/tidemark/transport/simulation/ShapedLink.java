@@ -71,6 +71,7 @@ public final class ShapedLink {
     private Queueing queueing = Queueing.DEEP;
     private double bytesPerSecond;
     private double lossRatio;
+    private long addedDelayNanos;
     private boolean transmitting;
     private long maxQueueNanos;
     private long droppedBytes;
@@ -93,6 +94,11 @@ public final class ShapedLink {
     /** Loses this share of the TCP segments of 1,448 bytes, at random. */
     public void setLossRatio(double lossRatio) {
         this.lossRatio = lossRatio;
+    }
+
+    /** Delays each message by {@code delay} without limiting the throughput, as a host that is short of CPU does. */
+    public void setAddedDelay(Duration delay) {
+        addedDelayNanos = delay.toNanos();
     }
 
     /** Returns the longest queueing delay since the last call. */
@@ -189,7 +195,7 @@ public final class ShapedLink {
             }
             Deque<Transfer> connection = packet.transfer().connection;
             while (!connection.isEmpty() && connection.getFirst().missingBytes == 0) {
-                simulation.schedule(EXTRA_DELAY_NANOS, connection.remove().departure);
+                simulation.schedule(EXTRA_DELAY_NANOS + addedDelayNanos, connection.remove().departure);
             }
             transmitNextPacket();
         });
