@@ -83,6 +83,7 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | tests and reviews | topic |
 | --- | --- |
 | [audit](audit.md) | Checking the promises from the client's side |
+| [lag-after-faults](lag-after-faults.md) | Parents, pacing, log reads and ticks after a fault under load |
 | [fault-campaign](fault-campaign.md) | Faults under load on separate machines |
 | [simulation](simulation.md), [simulation-routes](simulation-routes.md) | The whole-cluster simulation, and its failing seeds |
 | [generated-differential](generated-differential.md) | Generated comparisons with OpenSearch |

@@ -1,7 +1,7 @@
 # Pacing backfills beside the live stream
 
 2027-01-08. **Decision:** a relay paces chunk requests by queueing delay, and the live stream is paced by what its link delivers.
-[cpu-scheduler.md](cpu-scheduler.md) supersedes the section "CPU".
+[cpu-scheduler.md](cpu-scheduler.md) supersedes the section "CPU", and [lag-after-faults.md](lag-after-faults.md) raises the pacer's floor.
 
 ## The problem
 A rebuild from home moves every document over the link that carries the live stream. The link's capacity is unknown

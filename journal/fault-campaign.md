@@ -170,7 +170,7 @@ Found and changed:
 
 ### What to do next
 1. **`ap` was 4 to 10 s behind for over a minute in run 9.** Flow control alternated between `SATURATED` and `IMPAIRED` every few seconds, and the relay changed
-   parent five times in 10 s. It is not diagnosed. Run `d27396d` under the same driver first.
+   parent five times in 10 s. [lag-after-faults.md](lag-after-faults.md) has the causes and the changes.
 2. **The rebuild from home did not end under faults.** Home had built every shard after 65 s. But a copy only mirrors files until every shard is built, so each emptied builder started
    its shards from zero. After the load, a node's copies reached the read point one at a time, 7 s apart. [Changed since](rebuild-takeover.md#rebuilds-that-did-not-end).
 3. **A disk that fills in a rebuild can stay full** (run 7; not seen in run 9). Serving shards had 700 MB against their peers' 270. Only unfinished backfills are discarded, and a merge that

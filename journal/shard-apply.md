@@ -1,7 +1,8 @@
 # Applying the stream to a shard
 
 2027-01-06. **Decision:** a commit is made from a held reader, by hard links, so the writer never commits.
-[memory-segment.md](memory-segment.md) supersedes the flush at each tick and its measurements.
+[memory-segment.md](memory-segment.md) supersedes the flush at each tick and its measurements, and
+[lag-after-faults.md](lag-after-faults.md) bounds the ticks that a replica skips.
 
 ## The problem
 A replica must open a Lucene reader at exactly each tick, ten times a second, and always keep a durable commit at or

@@ -1,0 +1,63 @@
+# Lag that outlasted its fault
+
+2027-01-08. **Decision:** a busy WAN stream keeps its parent, and only a long delay holds it below the log's rate. A relay's log read
+covers up to 4 MB. Replicas open and keep every eighth tick.
+
+## The problem
+[Fault run 9](fault-campaign.md) had 15,293 violations of the 3 s limit. Its logs did not say which stage was behind. The table infers that from the
+positions in other messages, at 30,000 records a second. Times are the audit's.
+
+| seconds | region, lag | evidence | cause |
+| --- | --- | --- | --- |
+| 243 to 252 | `far`, 3.3 s | The leader was killed. Two relays pulled the stream at once, and one then changed its log node twice in 4 s. Lag stayed near 2 s for another 35 s. | Parents, pacer |
+| 276 to 297 | `ap`, 6.1 s | One node was down and the leader was killed. The point stood for 5 s, and later gained 3.8 s in 0.4 s. Then ten replicas, both copies of four shards among them, lacked a published point and replayed it. | Ticks. What delayed the first shard is unknown. |
+| 302 to 305 | `far`, 3.2 s | A node was killed 18 s after another had resumed from a pause. | Probably a second copy that was still behind: log reads |
+| 324 to 345 | `ap`, 7.1 s | The relay changed its parent five times, and received 212,000 records in 10.8 s. | Parents, pacer |
+| 345 to 385 | `ap`, 10.3 s, and 5 s without an answer | The link was current again by 381 at the latest. `ap-4` collected garbage half as often as before, so it lacked input. Its relay also pulled the WAN copy, and finished a backfill 46 s behind the log. | Log reads on a node without spare CPU, and ticks |
+| 747 to 768 | `ap` and `eu`, 10.9 s | In each region, a node that the driver's unsynced old disk had left down, and then a second fault. | The driver |
+
+Relays now log each stage's lag, and publishers what limits each lagging subscription.
+
+## The link
+The simulated link has no congestion window, and on overload it delivers almost nothing. [wan-link.py](lag-after-faults/wan-link.py) therefore runs the real
+channel on the kernel's BBR, over a link like the campaign's: 200 Mbit/s, 250 ms, a queue of 50 ms for each host, 82 Mbit/s of writes, a backfill, and 10% of the messages
+reordered and duplicated. A delay that varies from 0 to 60 ms represents a host that is short of CPU.
+
+**The pacer took any delay over 20 ms for a full link.** With a backlog it then sent 0.85 to 0.97 of what had been delivered, and its floor expired after 4 s. Under the varying
+delay it fell to about a sixth of the log's rate, and stayed there. `d27396d` never went below 1.3 times the log's rate, which flooded a slow link instead. Now a delay under 150 ms
+keeps the floor at 1.4 times the delivered rate, up to 1.4 times the log's sustained rate, and halves the growth instead of ending it.
+A first version used the log's *peak* rate. After a burst of writes, it dropped 24 MB in the simulation, against 1.3 MB.
+
+**Each change of parents caused the next.** The old and the new stream overlap, two of them do not fit the link, the losses delay the parent's statuses, and the
+other log nodes, whose queues are empty, then look better. `d27396d` had the same rules.
+
+| before | now |
+| --- | --- |
+| A relay returned to the leader at once. | Not while the log grows by 2.5 MB/s or more. A follower costs 5 to 10 ms. |
+| A parent with late statuses counted as behind. | Not while it has a backlog for this relay, or its statuses are late. |
+| A parent was dropped after 1.2 s without a status, or 150 ms without a frame. | Frames prove both directions, so it stays while they arrive. |
+| While a relay changed its log node, an earlier peer took the WAN copy over. | The relay keeps it. |
+
+Returning to the leader only after the backlog had ended was tried first. The return itself then raised the lag from 0.7 to 4.3 s.
+
+## Log reads
+A shard whose subscription is over 0.4 s behind the relay's head is served by one log read at a time. Each read covered 512 KB of compressed batches, which is
+50 ms of the log. On a relay whose threads wait 2.5 times their run time for a CPU, a read and its callback can take longer than that, and the shard then never catches up.
+`d27396d` had the same limit. But it gave subscriptions four times the credit, so fewer left the head, and its backfills were niced.
+
+A read now continues to its limit of 4 MB of decoded records, about 150 ms. Index nodes without a relay also take the one that pulls the WAN copy last. In the campaign's
+layout they had taken the first two relays, which left the third with 5 of 49 subscriptions.
+
+Flow control still does not slow writes for a second copy.
+
+## Ticks
+A replica kept the newest two ticks of each level above the point, and a replica with a backlog opened only the highest level in its queue. Both rules are from `d27396d`.
+
+- Every second tick lived for 200 ms. A relay that needed longer to publish it named a point that no replica held.
+- A shard that is 2 s behind found a common tick up to 2.75 s old, by calculation, and now 2.15 s. Its own steps could be as long as its backlog, and the point waited for each.
+
+A replica now keeps every tick for 16 more, and every eighth for 128. A step ends at every eighth tick, unless the queue holds 128 or more. Keeping *all* ticks for 3 s was
+rejected without a measurement: each report lists them, so a region that is behind would get more work.
+
+## Not changed
+The alternation of `SATURATED` and `IMPAIRED` followed from positions that advanced in steps of seconds.
