@@ -56,7 +56,8 @@ A replica kept the newest two ticks of each level above the point, and a replica
 - Every second tick lived for 200 ms. A relay that needed longer to publish it named a point that no replica held.
 - A shard that is 2 s behind found a common tick up to 2.75 s old, by calculation, and now 2.15 s. Its own steps could be as long as its backlog, and the point waited for each.
 
-A replica now keeps every tick for 16 more, and every eighth for 128. A step ends at every eighth tick, unless the queue holds 128 or more. Keeping *all* ticks for 3 s was
+A replica now keeps every tick for 16 more, and every eighth for 128. Past the point, a step ends at every eighth tick, unless the queue holds 128 or more. At first that applied before the point too, and
+`RestartedReplicaTest` showed that a slow replica then caught up later. Keeping *all* ticks for 3 s was
 rejected without a measurement: each report lists them, so a region that is behind would get more work.
 
 ## Not changed

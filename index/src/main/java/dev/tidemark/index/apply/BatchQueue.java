@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The received batches of one subscription, bounded by its credit, and the choice of ticks to open. */
 final class BatchQueue {
-    /** The read point waits for a whole step, so a step has at most this many ticks, or this fraction of the queue. */
+    /** The read point waits for a whole step, so one past it has at most this many ticks, or this fraction of the queue. */
     private static final int MAX_STEP_TICK_COUNT = 8;
 
     private static final double MAX_STEP_RATIO = 1.0 / 8;
@@ -47,7 +47,7 @@ final class BatchQueue {
             if (tick != null && tick.getLevel() > highestLevel) {
                 highestLevel = tick.getLevel();
                 stepSize = batchCount;
-                if (tick.number() % stepTickCount == 0) {
+                if (tick.seqNo() > pointSeqNo && tick.number() % stepTickCount == 0) {
                     break;
                 }
             }

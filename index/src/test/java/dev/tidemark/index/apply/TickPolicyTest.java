@@ -24,6 +24,11 @@ class TickPolicyTest {
     }
 
     @Test
+    void takesLongStepsBeforeThePoint() {
+        assertThat(listOpenedTicks(5, 70, 100)).containsExactly(64L, 68L, 70L);
+    }
+
+    @Test
     void takesLongStepsThroughALongQueue() {
         assertThat(listOpenedTicks(1, 10_000, 0))
                 .startsWith(1024L)
