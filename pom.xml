@@ -18,6 +18,7 @@
   <modules>
     <module>core</module>
     <module>transport</module>
+    <module>simulator</module>
     <module>channel</module>
     <module>home</module>
     <module>index</module>

@@ -20,6 +20,12 @@
       <artifactId>tidemark-transport</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-simulator</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -32,6 +38,7 @@
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
                 <include>dev.tidemark:tidemark-transport</include>
+                <include>dev.tidemark:tidemark-simulator:*:jar:test</include>
               </includes>
             </bannedDependencies>
           </rules>

@@ -97,6 +97,7 @@
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
                 <include>dev.tidemark:tidemark-transport</include>
+                <include>dev.tidemark:tidemark-simulator</include>
                 <include>dev.tidemark:tidemark-channel</include>
                 <include>dev.tidemark:tidemark-home</include>
                 <include>dev.tidemark:tidemark-index</include>

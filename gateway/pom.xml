@@ -34,6 +34,12 @@
       <artifactId>micrometer-registry-prometheus</artifactId>
       <version>${micrometer.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-simulator</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -49,6 +55,7 @@
                 <include>dev.tidemark:tidemark-channel</include>
                 <include>dev.tidemark:tidemark-home</include>
                 <include>dev.tidemark:tidemark-index</include>
+                <include>dev.tidemark:tidemark-simulator:*:jar:test</include>
               </includes>
             </bannedDependencies>
           </rules>

@@ -46,6 +46,12 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-simulator</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -59,6 +65,7 @@
                 <include>dev.tidemark:tidemark-core</include>
                 <include>dev.tidemark:tidemark-transport</include>
                 <include>dev.tidemark:tidemark-channel</include>
+                <include>dev.tidemark:tidemark-simulator:*:jar:test</include>
               </includes>
             </bannedDependencies>
           </rules>

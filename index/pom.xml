@@ -42,6 +42,12 @@
       <artifactId>lucene-highlighter</artifactId>
       <version>${lucene.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-simulator</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -56,6 +62,7 @@
                 <include>dev.tidemark:tidemark-transport</include>
                 <include>dev.tidemark:tidemark-channel</include>
                 <include>dev.tidemark:tidemark-home</include>
+                <include>dev.tidemark:tidemark-simulator:*:jar:test</include>
               </includes>
             </bannedDependencies>
           </rules>

@@ -21,6 +21,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-simulator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
@@ -56,6 +61,7 @@
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
                 <include>dev.tidemark:tidemark-transport</include>
+                <include>dev.tidemark:tidemark-simulator</include>
                 <include>dev.tidemark:tidemark-channel</include>
                 <include>dev.tidemark:tidemark-home</include>
                 <include>dev.tidemark:tidemark-index</include>

@@ -12,7 +12,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.HashRange;
-import dev.tidemark.transport.simulation.FaultyDisk;
+import dev.tidemark.simulator.FaultyDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.channel.readpoint.ObservedPoint;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.transport.simulation.Simulation;
+import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

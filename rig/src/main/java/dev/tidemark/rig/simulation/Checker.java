@@ -1,7 +1,7 @@
 package dev.tidemark.rig.simulation;
 
 import dev.tidemark.core.config.Topology;
-import dev.tidemark.transport.simulation.Simulation;
+import dev.tidemark.simulator.Simulation;
 
 /** The checker of one invariant. A violation ends the simulation after the current event. */
 abstract class Checker {

@@ -1,7 +1,7 @@
 package dev.tidemark.rig.simulation;
 
 import dev.tidemark.core.config.Role;
-import dev.tidemark.transport.simulation.SimulatedDisk;
+import dev.tidemark.simulator.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,7 +2,7 @@ package dev.tidemark.rig.simulation;
 
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
-import dev.tidemark.transport.simulation.SimulatedNetwork.MessageFaults;
+import dev.tidemark.simulator.SimulatedNetwork.MessageFaults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

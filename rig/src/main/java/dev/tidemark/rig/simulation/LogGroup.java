@@ -3,7 +3,7 @@ package dev.tidemark.rig.simulation;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.rig.simulation.LogNode.Append;
-import dev.tidemark.transport.simulation.Simulation;
+import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.transport.simulation.FaultyDisk;
-import dev.tidemark.transport.simulation.SimulatedDisk;
+import dev.tidemark.simulator.FaultyDisk;
+import dev.tidemark.simulator.SimulatedDisk;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

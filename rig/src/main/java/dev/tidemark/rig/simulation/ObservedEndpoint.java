@@ -1,11 +1,11 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Message;
 import dev.tidemark.transport.Request;
-import dev.tidemark.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

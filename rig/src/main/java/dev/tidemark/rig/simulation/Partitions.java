@@ -1,6 +1,6 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.transport.simulation.SimulatedNetwork;
+import dev.tidemark.simulator.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.transport.simulation.Simulation;
+import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.home.api.WriteOperation;
-import dev.tidemark.transport.simulation.ShapedLink;
-import dev.tidemark.transport.simulation.ShapedLink.Queueing;
+import dev.tidemark.simulator.ShapedLink;
+import dev.tidemark.simulator.ShapedLink.Queueing;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.tidemark.transport.simulation;
+package dev.tidemark.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;

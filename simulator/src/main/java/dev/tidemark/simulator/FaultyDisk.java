@@ -1,4 +1,4 @@
-package dev.tidemark.transport.simulation;
+package dev.tidemark.simulator;
 
 import dev.tidemark.core.runtime.Disk;
 import java.io.IOException;

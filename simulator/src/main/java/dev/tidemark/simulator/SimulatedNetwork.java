@@ -1,4 +1,4 @@
-package dev.tidemark.transport.simulation;
+package dev.tidemark.simulator;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
