@@ -23,6 +23,7 @@
     <module>home</module>
     <module>index</module>
     <module>gateway</module>
+    <module>tools</module>
     <module>rig</module>
     <module>cli</module>
   </modules>

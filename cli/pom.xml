@@ -17,8 +17,15 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-tools</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <!-- The rig adds its commands at run time. The other commands, and a node, work without its jar. -->
+    <dependency>
+      <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-rig</artifactId>
       <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>
@@ -97,12 +104,13 @@
               <includes>
                 <include>dev.tidemark:tidemark-core</include>
                 <include>dev.tidemark:tidemark-transport</include>
-                <include>dev.tidemark:tidemark-simulator</include>
+                <include>dev.tidemark:tidemark-simulator:*:jar:runtime</include>
                 <include>dev.tidemark:tidemark-channel</include>
                 <include>dev.tidemark:tidemark-home</include>
                 <include>dev.tidemark:tidemark-index</include>
                 <include>dev.tidemark:tidemark-gateway</include>
-                <include>dev.tidemark:tidemark-rig</include>
+                <include>dev.tidemark:tidemark-tools</include>
+                <include>dev.tidemark:tidemark-rig:*:jar:runtime</include>
               </includes>
             </bannedDependencies>
           </rules>

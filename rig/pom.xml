@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>tidemark-rig</artifactId>
-  <description>Local cluster, WAN emulator, workload and history checker</description>
+  <description>Local cluster, demo, benchmarks, audit and simulation, with their commands</description>
 
   <properties>
     <!-- Surefire runs one test class at a time for every eight cores. -->
@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
-      <artifactId>tidemark-gateway</artifactId>
+      <artifactId>tidemark-tools</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -26,19 +26,14 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
-    </dependency>
-    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
       <version>2.2.2</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-csv</artifactId>
-      <version>1.14.1</version>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <version>${logback.version}</version>
     </dependency>
   </dependencies>
 
@@ -47,6 +42,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- The simulations run without a logger. 'tidemark simulate' repeats a seed with one. -->
+          <classpathDependencyExcludes>ch.qos.logback:logback-classic</classpathDependencyExcludes>
           <systemPropertyVariables>
             <!-- The JDK's HTTP server closes idle connections beyond 200 without notice. It reads this once per JVM. -->
             <sun.net.httpserver.maxIdleConnections>100000</sun.net.httpserver.maxIdleConnections>
@@ -66,6 +63,7 @@
                 <include>dev.tidemark:tidemark-home</include>
                 <include>dev.tidemark:tidemark-index</include>
                 <include>dev.tidemark:tidemark-gateway</include>
+                <include>dev.tidemark:tidemark-tools</include>
               </includes>
             </bannedDependencies>
           </rules>

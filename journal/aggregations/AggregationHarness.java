@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.record.DocumentRecord;
-import dev.tidemark.index.ShardView;
+import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.lucene.*;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.search.aggregation.*;

@@ -9,7 +9,7 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.runtime.ThreadEventLoop;
-import dev.tidemark.index.ShardView;
+import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.lucene.*;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.search.cache.*;

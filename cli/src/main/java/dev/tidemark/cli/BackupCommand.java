@@ -1,17 +1,18 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.gateway.admin.BackupRoutes;
+import dev.tidemark.home.api.CheckpointProtocol;
+import dev.tidemark.home.api.CheckpointProtocol.Chunk;
+import dev.tidemark.home.api.CheckpointProtocol.FileEntry;
+import dev.tidemark.home.api.CheckpointProtocol.Manifest;
+import dev.tidemark.home.api.CheckpointProtocol.ReadLogCheckpoint;
 import dev.tidemark.home.backup.Backup;
-import dev.tidemark.home.consensus.CheckpointProtocol;
-import dev.tidemark.home.consensus.CheckpointProtocol.Chunk;
-import dev.tidemark.home.consensus.CheckpointProtocol.FileEntry;
-import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
-import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
 import dev.tidemark.home.consensus.CheckpointReader;
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.LiveDisplay;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

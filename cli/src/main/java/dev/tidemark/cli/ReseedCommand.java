@@ -1,8 +1,9 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.LiveDisplay;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

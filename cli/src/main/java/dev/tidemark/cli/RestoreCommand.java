@@ -5,6 +5,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.backup.LogNodeRestore;
+import dev.tidemark.tools.setup.KnownSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,9 +1,10 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.LiveDisplay;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -68,16 +69,12 @@ final class StatusCommand implements Callable<Integer> {
                         : region.path("state").asString("-"),
                 region.path("parent").stringValueOpt().orElse("-"),
                 "%,d".formatted(region.path("watermark").asLong(0)),
-                formatLag(region.path("lag_ms")),
+                LiveDisplay.formatLag(region.path("lag_ms")),
                 "%,.1f MB".formatted(region.at("/wan_bytes/live").asLong(0) / 1e6),
                 "%,.1f MB".formatted(region.at("/wan_bytes/bulk").asLong(0) / 1e6),
                 region.path("generations")
                         .propertyStream()
                         .map(entry -> entry.getKey() + "=" + entry.getValue())
                         .collect(Collectors.joining(" ")));
-    }
-
-    static String formatLag(JsonNode lagMillis) {
-        return lagMillis.isNumber() ? "%,d ms".formatted(lagMillis.asLong()) : "unknown";
     }
 }

@@ -3,12 +3,14 @@ package dev.tidemark.cli;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.Units;
+import dev.tidemark.tools.OptionalCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -28,8 +30,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
         subcommands = {
             InitCommand.class,
             NodeCommand.class,
-            LocalCommand.class,
-            DemoCommand.class,
             LoadCommand.class,
             StatusCommand.class,
             ClusterCommand.class,
@@ -39,12 +39,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RestoreCommand.class,
             ExportCommand.class,
             ReseedCommand.class,
-            SimulateCommand.class,
-            BenchCommand.class,
-            CompareCommand.class,
-            PlotCommand.class,
-            AuditCommand.class,
-            CommandLine.HelpCommand.class,
         })
 public final class Tidemark {
     private Tidemark() {}
@@ -54,7 +48,11 @@ public final class Tidemark {
     }
 
     static CommandLine createCommandLine() {
-        return new CommandLine(new Tidemark())
+        CommandLine commandLine = new CommandLine(new Tidemark());
+        // The settings below apply only to the subcommands that were added before them.
+        ServiceLoader.load(OptionalCommand.class).forEach(commandLine::addSubcommand);
+        return commandLine
+                .addSubcommand(new CommandLine.HelpCommand())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Tidemark::convertDuration)
                 .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))

@@ -1,8 +1,8 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.rig.client.CredentialOptions;
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.client.CredentialOptions;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestTarget;
 import java.net.URI;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -3,9 +3,9 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.TestCluster.HOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;

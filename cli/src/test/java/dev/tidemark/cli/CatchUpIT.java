@@ -5,7 +5,7 @@ import static dev.tidemark.cli.TestCluster.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.rig.local.LocalClusterSpec;
-import dev.tidemark.rig.workload.ParallelTasks;
+import dev.tidemark.tools.ParallelTasks;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;

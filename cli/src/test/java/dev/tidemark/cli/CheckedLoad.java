@@ -3,11 +3,11 @@ package dev.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.rig.client.RequestFailedException;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.tools.client.RequestFailedException;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

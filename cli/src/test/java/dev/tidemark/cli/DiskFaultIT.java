@@ -6,10 +6,10 @@ import static dev.tidemark.cli.TestCluster.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.rig.audit.DiskFaults;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

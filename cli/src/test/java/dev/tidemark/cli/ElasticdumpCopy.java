@@ -2,8 +2,8 @@ package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Comparator;

@@ -4,8 +4,8 @@ import static dev.tidemark.cli.TestCluster.HOME;
 import static dev.tidemark.cli.TestCluster.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.RestRequest;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;

@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.rig.client.Credentials;
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.Endpoints;
 import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.tools.client.Credentials;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

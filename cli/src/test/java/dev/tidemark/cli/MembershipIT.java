@@ -5,13 +5,13 @@ import static dev.tidemark.cli.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.rig.client.Credentials;
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.Credentials;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

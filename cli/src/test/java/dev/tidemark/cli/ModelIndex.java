@@ -3,7 +3,7 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.TestCluster.HOME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.tools.client.RestRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

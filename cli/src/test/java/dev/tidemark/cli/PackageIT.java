@@ -3,10 +3,10 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.TestCluster.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.rig.client.Credentials;
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.client.Credentials;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -58,7 +58,12 @@ class PackageIT {
     }
 
     @Test
-    void runsSecureClusterFromFilesOfEachHost() throws Exception {
+    void runsSecureClusterFromFilesOfEachHostWithoutTheRig() throws Exception {
+        for (String module : List.of("rig", "simulator")) {
+            try (var jars = Files.newDirectoryStream(directory.resolve("lib"), "tidemark-" + module + "-*.jar")) {
+                Files.delete(jars.iterator().next());
+            }
+        }
         // The default ports are free on loopback addresses that belong to this process alone.
         long pid = ProcessHandle.current().pid();
         String prefix = "127." + (1 + pid / 256 % 254) + "." + pid % 256 + ".";

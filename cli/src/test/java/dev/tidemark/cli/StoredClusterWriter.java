@@ -8,8 +8,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.cli.StoredCluster.Write;
-import dev.tidemark.rig.client.RestRequest;
 import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.tools.client.RestRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;

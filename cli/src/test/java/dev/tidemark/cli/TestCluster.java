@@ -3,12 +3,12 @@ package dev.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestTarget;
-import dev.tidemark.rig.client.WanRelayLookup;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.client.WanRelayLookup;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

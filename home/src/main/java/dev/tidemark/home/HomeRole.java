@@ -1,9 +1,10 @@
 package dev.tidemark.home;
 
-import dev.tidemark.channel.HomeChannel;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
+import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.home.config.HomeSettings;
 import dev.tidemark.home.consensus.RaftReplicatedLog;
 import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.flow.CommitTimeline;

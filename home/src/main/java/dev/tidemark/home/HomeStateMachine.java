@@ -1,7 +1,7 @@
 package dev.tidemark.home;
 
 import dev.tidemark.channel.Checkpoint;
-import dev.tidemark.channel.HomeChannel;
+import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.home.consensus.LogPosition;

@@ -1,10 +1,12 @@
 package dev.tidemark.index;
 
-import dev.tidemark.channel.RelayChannelClient;
 import dev.tidemark.channel.backfill.BackfillClient;
+import dev.tidemark.channel.client.RelayChannelClient;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.FileDisk;
+import dev.tidemark.index.config.IndexSettings;
+import dev.tidemark.index.config.SearchSettings;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.lucene.PageLoader;
@@ -14,9 +16,11 @@ import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.KernelStatistics;
 import dev.tidemark.index.runtime.ReadQueue;
-import dev.tidemark.index.search.SearchSettings;
 import dev.tidemark.index.search.ShardSearchService;
 import dev.tidemark.index.verify.ReplicaVerifyService;
+import dev.tidemark.index.view.ShardView;
+import dev.tidemark.index.view.ShardViews;
+import dev.tidemark.index.view.SnapshotView;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;

@@ -13,6 +13,8 @@ import dev.tidemark.index.search.ShardSearchRequest;
 import dev.tidemark.index.search.ShardSearchService;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
+import dev.tidemark.index.view.ShardView;
+import dev.tidemark.index.view.SnapshotView;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

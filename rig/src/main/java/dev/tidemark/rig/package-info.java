@@ -1,2 +1,2 @@
-/** Local cluster, WAN emulator, workload and history checker. */
+/** Local cluster, demo, benchmarks, audit and simulation, with their commands. */
 package dev.tidemark.rig;

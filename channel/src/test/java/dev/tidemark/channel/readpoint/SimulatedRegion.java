@@ -4,7 +4,6 @@ import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.LinkStatus;
-import dev.tidemark.channel.uplink.RegionReport;
 import dev.tidemark.channel.uplink.RelayAdmission;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;

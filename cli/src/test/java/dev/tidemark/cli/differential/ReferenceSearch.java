@@ -3,8 +3,8 @@ package dev.tidemark.cli.differential;
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;

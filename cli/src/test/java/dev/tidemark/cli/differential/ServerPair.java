@@ -2,9 +2,9 @@ package dev.tidemark.cli.differential;
 
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.tidemark.cli.differential;
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.rig.client.RestResponse;
+import dev.tidemark.tools.client.RestResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;

@@ -2,8 +2,8 @@ package dev.tidemark.cli.differential;
 
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.tools.client.RestRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -4,7 +4,7 @@ import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
-import dev.tidemark.gateway.GatewaySettings;
+import dev.tidemark.gateway.config.GatewaySettings;
 import dev.tidemark.transport.netty.Sockets;
 import dev.tidemark.transport.tls.NodeCertificate;
 import dev.tidemark.transport.tls.SecurityDirectory;

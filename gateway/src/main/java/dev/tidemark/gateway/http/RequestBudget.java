@@ -1,7 +1,7 @@
 package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
-import dev.tidemark.gateway.GatewaySettings;
+import dev.tidemark.gateway.config.GatewaySettings;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -2,7 +2,7 @@ package dev.tidemark.gateway.read;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
-import dev.tidemark.index.ShardViews;
+import dev.tidemark.index.view.ShardViews;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,7 @@ import dev.tidemark.channel.readpoint.RegionStatusPoller;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.record.Tick;
-import dev.tidemark.gateway.GatewaySettings;
+import dev.tidemark.gateway.config.GatewaySettings;
 import dev.tidemark.transport.RoleContext;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

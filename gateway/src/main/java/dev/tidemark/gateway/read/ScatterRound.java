@@ -4,7 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.gateway.read.ReadSession.NodeResponse;
-import dev.tidemark.index.ShardViews;
+import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.home.verify.HomeVerifyProtocol.StoreChecksums;
-import dev.tidemark.index.ShardViews;
+import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;

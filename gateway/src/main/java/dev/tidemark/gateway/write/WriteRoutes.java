@@ -7,7 +7,7 @@ import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.gateway.GatewaySettings;
+import dev.tidemark.gateway.config.GatewaySettings;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;

@@ -23,7 +23,7 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.index.ShardViews;
+import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.Acknowledgement;

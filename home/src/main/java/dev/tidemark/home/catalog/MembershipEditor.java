@@ -11,7 +11,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.mapping.Layouts;
-import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.config.HomeSettings;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,9 +1,10 @@
 package dev.tidemark.home.consensus;
 
-import dev.tidemark.home.consensus.CheckpointProtocol.Chunk;
-import dev.tidemark.home.consensus.CheckpointProtocol.FileEntry;
-import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
-import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
+import dev.tidemark.home.api.CheckpointProtocol;
+import dev.tidemark.home.api.CheckpointProtocol.Chunk;
+import dev.tidemark.home.api.CheckpointProtocol.FileEntry;
+import dev.tidemark.home.api.CheckpointProtocol.Manifest;
+import dev.tidemark.home.api.CheckpointProtocol.ReadLogCheckpoint;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

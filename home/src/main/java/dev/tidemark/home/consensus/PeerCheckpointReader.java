@@ -1,11 +1,12 @@
 package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.Futures;
-import dev.tidemark.home.consensus.CheckpointProtocol.Chunk;
-import dev.tidemark.home.consensus.CheckpointProtocol.CreateLogCheckpoint;
-import dev.tidemark.home.consensus.CheckpointProtocol.Manifest;
-import dev.tidemark.home.consensus.CheckpointProtocol.ReadLogCheckpoint;
-import dev.tidemark.home.consensus.CheckpointProtocol.ReleaseLogCheckpoint;
+import dev.tidemark.home.api.CheckpointProtocol;
+import dev.tidemark.home.api.CheckpointProtocol.Chunk;
+import dev.tidemark.home.api.CheckpointProtocol.CreateLogCheckpoint;
+import dev.tidemark.home.api.CheckpointProtocol.Manifest;
+import dev.tidemark.home.api.CheckpointProtocol.ReadLogCheckpoint;
+import dev.tidemark.home.api.CheckpointProtocol.ReleaseLogCheckpoint;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;

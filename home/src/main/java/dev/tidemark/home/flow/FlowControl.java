@@ -3,7 +3,7 @@ package dev.tidemark.home.flow;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.home.HomeSettings;
+import dev.tidemark.home.config.HomeSettings;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,11 +1,10 @@
 package dev.tidemark.home.leader;
 
+import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.uplink.CommitProbe;
-import dev.tidemark.channel.uplink.RegionReport;
 import dev.tidemark.channel.uplink.RelayAdmission;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.runtime.EventLoop;
-import dev.tidemark.home.HomeSettings;
 import dev.tidemark.home.api.AbortRebuildRequest;
 import dev.tidemark.home.api.AddNodesRequest;
 import dev.tidemark.home.api.AllowCutoverRequest;
@@ -32,6 +31,7 @@ import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.MembershipEditor;
+import dev.tidemark.home.config.HomeSettings;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;

@@ -4,10 +4,10 @@ import static dev.tidemark.home.leader.Writes.INDEX_NAME;
 import static dev.tidemark.home.leader.Writes.createIndexWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
-import dev.tidemark.channel.uplink.RegionReport;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Batch;

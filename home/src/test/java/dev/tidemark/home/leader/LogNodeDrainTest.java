@@ -3,9 +3,9 @@ package dev.tidemark.home.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
-import dev.tidemark.channel.uplink.RegionReport;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;

@@ -3,22 +3,18 @@ package dev.tidemark.index.apply;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.index.store.RecordSink;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Applies consecutive batches, of which only the final state will be read: the last record per id. */
-public final class ApplyStep {
+final class ApplyStep {
     /** Bounds the decoded records in memory, whatever the compression ratio of the batches. */
     private static final int MAX_BUFFERED_BYTES = 4 << 20;
 
     private static final int RECORD_OVERHEAD_BYTES = 128;
-
-    /** Receives the records to apply. */
-    public interface RecordSink {
-        void applyRecord(DocumentRecord record) throws IOException;
-    }
 
     private ApplyStep() {}
 

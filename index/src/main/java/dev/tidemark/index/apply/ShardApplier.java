@@ -11,6 +11,7 @@ import dev.tidemark.index.backfill.Backfill;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.BackfillProgress;
+import dev.tidemark.index.store.RecordSink;
 import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
@@ -173,7 +174,7 @@ public final class ShardApplier {
         }
         currentSnapshot = null;
         long afterSeqNo = appliedSeqNo;
-        ApplyStep.RecordSink sink = backfill == null
+        RecordSink sink = backfill == null
                 ? record -> writer.applyRecord(record, ShardWriter.Mode.LIVE)
                 : backfill.beginLiveStep(endSeqNo);
         TaskScope.Action applyBatches = () ->

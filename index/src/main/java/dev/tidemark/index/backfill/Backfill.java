@@ -6,11 +6,11 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.RecordCodec;
-import dev.tidemark.index.apply.ApplyStep;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.runtime.TaskScope;
 import dev.tidemark.index.store.BackfillProgress;
 import dev.tidemark.index.store.BackfillProgress.PendingRange;
+import dev.tidemark.index.store.RecordSink;
 import dev.tidemark.index.store.ShardWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,7 +128,7 @@ public final class Backfill {
     }
 
     /** Returns the sink for the live records through {@code endSeqNo}, for use on any thread. */
-    public ApplyStep.RecordSink beginLiveStep(long endSeqNo) {
+    public RecordSink beginLiveStep(long endSeqNo) {
         dispatchedSeqNo = endSeqNo;
         // A later request has a minimum mark of at least endSeqNo, so only the current slices can miss these records.
         long cursor = progress.isComplete()

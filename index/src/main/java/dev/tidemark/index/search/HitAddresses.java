@@ -2,9 +2,9 @@ package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.mapping.StoredDocuments;
-import dev.tidemark.index.ShardViews;
 import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
+import dev.tidemark.index.view.ShardViews;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

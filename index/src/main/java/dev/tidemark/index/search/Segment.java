@@ -1,10 +1,10 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.catalog.ShardId;
-import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.SegmentCache;
+import dev.tidemark.index.view.ShardView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.mapping.Schema;
-import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.SegmentCache;
@@ -17,6 +16,7 @@ import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.HitSelector;
 import dev.tidemark.index.search.sort.SortParser;
 import dev.tidemark.index.search.sort.TopHitsCollector;
+import dev.tidemark.index.view.ShardView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

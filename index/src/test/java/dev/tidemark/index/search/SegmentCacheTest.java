@@ -3,12 +3,12 @@ package dev.tidemark.index.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import dev.tidemark.index.ShardView;
 import dev.tidemark.index.search.cache.CachedPostings;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.CopyLeases;
 import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.search.cache.TermKey;
+import dev.tidemark.index.view.ShardView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

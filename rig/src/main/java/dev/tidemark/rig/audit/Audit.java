@@ -1,11 +1,11 @@
 package dev.tidemark.rig.audit;
 
 import dev.tidemark.core.config.Units;
-import dev.tidemark.rig.client.Credentials;
-import dev.tidemark.rig.client.RestClient;
 import dev.tidemark.rig.local.Endpoints;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.Credentials;
+import dev.tidemark.tools.client.RestClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;

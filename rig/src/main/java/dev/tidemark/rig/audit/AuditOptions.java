@@ -1,7 +1,7 @@
 package dev.tidemark.rig.audit;
 
-import dev.tidemark.rig.client.CredentialOptions;
 import dev.tidemark.rig.local.LocalClusterOptions;
+import dev.tidemark.tools.client.CredentialOptions;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package dev.tidemark.rig.audit;
 
 import dev.tidemark.rig.audit.Recorder.Gateway;
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package dev.tidemark.rig.audit;
 
 import dev.tidemark.rig.audit.Recorder.Gateway;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;

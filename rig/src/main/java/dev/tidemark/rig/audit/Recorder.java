@@ -1,9 +1,9 @@
 package dev.tidemark.rig.audit;
 
-import dev.tidemark.rig.client.RequestFailedException;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.client.RequestFailedException;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

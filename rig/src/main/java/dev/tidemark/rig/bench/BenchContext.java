@@ -1,9 +1,9 @@
 package dev.tidemark.rig.bench;
 
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.workload.ListingGenerator;
 import dev.tidemark.rig.workload.ListingIndex;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestTarget;
 import java.util.function.Consumer;
 
 /** What every phase of one bench process shares. {@code log} takes progress lines. */

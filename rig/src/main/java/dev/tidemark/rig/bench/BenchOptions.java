@@ -1,9 +1,9 @@
 package dev.tidemark.rig.bench;
 
-import dev.tidemark.rig.client.CredentialOptions;
-import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.workload.SearchQuery.Workload;
+import dev.tidemark.tools.client.CredentialOptions;
+import dev.tidemark.tools.client.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

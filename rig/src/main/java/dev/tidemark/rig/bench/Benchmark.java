@@ -1,17 +1,17 @@
 package dev.tidemark.rig.bench;
 
 import dev.tidemark.rig.bench.Checks.Check;
-import dev.tidemark.rig.client.RestClient;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.workload.ListingGenerator;
 import dev.tidemark.rig.workload.ListingLoader;
-import dev.tidemark.rig.workload.ParallelTasks;
 import dev.tidemark.rig.workload.Partition;
 import dev.tidemark.rig.workload.SearchGenerator;
 import dev.tidemark.rig.workload.Seeds;
 import dev.tidemark.rig.workload.WriteEncoder;
+import dev.tidemark.tools.ParallelTasks;
+import dev.tidemark.tools.client.RestClient;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

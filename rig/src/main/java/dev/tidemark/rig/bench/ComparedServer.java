@@ -1,10 +1,10 @@
 package dev.tidemark.rig.bench;
 
 import dev.tidemark.rig.bench.CompareOptions.Engine;
-import dev.tidemark.rig.client.Credentials;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.rig.local.OpenSearchProcess;
+import dev.tidemark.tools.client.Credentials;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package dev.tidemark.rig.bench;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.rig.bench.CompareOptions.Engine;
-import dev.tidemark.rig.workload.ParallelTasks;
 import dev.tidemark.rig.workload.SearchMix;
 import dev.tidemark.rig.workload.SearchQuery.Workload;
+import dev.tidemark.tools.ParallelTasks;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

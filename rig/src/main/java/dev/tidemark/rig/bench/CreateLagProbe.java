@@ -1,10 +1,10 @@
 package dev.tidemark.rig.bench;
 
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.workload.ListingIndex;
 import dev.tidemark.rig.workload.OpenLoop;
 import dev.tidemark.rig.workload.Write;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

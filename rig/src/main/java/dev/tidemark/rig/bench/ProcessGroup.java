@@ -1,7 +1,7 @@
 package dev.tidemark.rig.bench;
 
-import dev.tidemark.rig.client.RestTarget;
-import dev.tidemark.rig.workload.ParallelTasks;
+import dev.tidemark.tools.ParallelTasks;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

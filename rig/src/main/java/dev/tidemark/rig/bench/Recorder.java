@@ -1,8 +1,8 @@
 package dev.tidemark.rig.bench;
 
 import dev.tidemark.rig.bench.Checks.Check;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.WriteResult;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.WriteResult;
 import java.time.Duration;
 
 /** Where a run's results go. Times are {@link System#nanoTime} values. Thread-safe. */

@@ -1,10 +1,10 @@
 package dev.tidemark.rig.bench;
 
 import dev.tidemark.rig.bench.Checks.Check;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
-import dev.tidemark.rig.client.WriteResult;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.client.WriteResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;

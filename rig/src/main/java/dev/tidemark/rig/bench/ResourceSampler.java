@@ -1,9 +1,9 @@
 package dev.tidemark.rig.bench;
 
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.Endpoints;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

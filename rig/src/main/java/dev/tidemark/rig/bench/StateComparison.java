@@ -2,13 +2,13 @@ package dev.tidemark.rig.bench;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.tidemark.rig.bench.Checks.Check;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.workload.ListingGenerator;
 import dev.tidemark.rig.workload.ListingIndex;
-import dev.tidemark.rig.workload.ParallelTasks;
 import dev.tidemark.rig.workload.Partition;
+import dev.tidemark.tools.ParallelTasks;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package dev.tidemark.rig.bench;
 
-import dev.tidemark.rig.client.WriteResult;
 import dev.tidemark.rig.workload.Write;
+import dev.tidemark.tools.client.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,6 @@
 package dev.tidemark.rig.bench;
 
 import dev.tidemark.rig.bench.Checks.Check;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
-import dev.tidemark.rig.client.WriteResult;
 import dev.tidemark.rig.workload.OpenLoop;
 import dev.tidemark.rig.workload.Partition;
 import dev.tidemark.rig.workload.Prefetcher;
@@ -11,6 +8,9 @@ import dev.tidemark.rig.workload.Write;
 import dev.tidemark.rig.workload.WriteBatch;
 import dev.tidemark.rig.workload.WriteEncoder;
 import dev.tidemark.rig.workload.WriteGenerator;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.client.WriteResult;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -7,7 +7,7 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.ConsensusSettings;
 import dev.tidemark.rig.local.ClusterDirectory.State;
-import dev.tidemark.rig.setup.CredentialIssuer;
+import dev.tidemark.tools.setup.CredentialIssuer;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package dev.tidemark.rig.simulation;
 
 import dev.tidemark.channel.ChannelClient;
-import dev.tidemark.channel.RelayChannelClient;
 import dev.tidemark.channel.backfill.BackfillClient;
+import dev.tidemark.channel.client.RelayChannelClient;
 import dev.tidemark.channel.readpoint.RegionLink;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
@@ -11,12 +11,12 @@ import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.Tick;
-import dev.tidemark.index.ShardViews;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.replica.NodeServices;
 import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.runtime.IndexExecutors;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;

@@ -1,10 +1,10 @@
 package dev.tidemark.rig.simulation;
 
 import dev.tidemark.channel.Checkpoint;
-import dev.tidemark.channel.HomeChannel;
 import dev.tidemark.channel.backfill.BackfillChunk;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.channel.readpoint.ReadinessProbe;
+import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;

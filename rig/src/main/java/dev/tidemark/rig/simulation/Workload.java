@@ -2,9 +2,9 @@ package dev.tidemark.rig.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.LinkStatus;
-import dev.tidemark.channel.uplink.RegionReport;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;

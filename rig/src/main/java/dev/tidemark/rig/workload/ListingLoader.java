@@ -1,9 +1,10 @@
 package dev.tidemark.rig.workload;
 
-import dev.tidemark.rig.client.BulkWriter;
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.ParallelTasks;
+import dev.tidemark.tools.client.BulkWriter;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidemark.rig.workload;
 
-import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.tools.client.RestRequest;
 import java.util.List;
 
 /** The writes of one request. */

@@ -1,7 +1,7 @@
 package dev.tidemark.rig.workload;
 
 import dev.tidemark.core.Json;
-import dev.tidemark.rig.client.RestRequest;
+import dev.tidemark.tools.client.RestRequest;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

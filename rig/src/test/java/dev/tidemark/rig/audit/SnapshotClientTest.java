@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.rig.audit.Recorder.Gateway;
-import dev.tidemark.rig.client.Credentials;
-import dev.tidemark.rig.client.RestClient;
+import dev.tidemark.tools.client.Credentials;
+import dev.tidemark.tools.client.RestClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

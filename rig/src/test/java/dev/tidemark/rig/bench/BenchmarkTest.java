@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Units;
 import dev.tidemark.rig.bench.FakeCluster.Defect;
-import dev.tidemark.rig.workload.ParallelTasks;
+import dev.tidemark.tools.ParallelTasks;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.PrintWriter;

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import dev.tidemark.channel.backfill.BackfillChunk;
+import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.readpoint.RegisterProtocol.Exchange;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
 import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.channel.uplink.CommitPosition;
-import dev.tidemark.channel.uplink.RegionReport;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.RecordCodec;

@@ -1,0 +1,277 @@
+package dev.tidemark.channel.client;
+
+import dev.tidemark.channel.ChannelClient;
+import dev.tidemark.channel.ShardFilter;
+import dev.tidemark.channel.stream.InboundStream;
+import dev.tidemark.channel.stream.ProgressTracker;
+import dev.tidemark.channel.stream.StreamMessages;
+import dev.tidemark.channel.stream.StreamMessages.EndReason;
+import dev.tidemark.channel.stream.StreamMessages.StartPointRequest;
+import dev.tidemark.channel.stream.Subscriber;
+import dev.tidemark.channel.stream.Subscriber.Source;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.runtime.HeapBudget.Pool;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.LivenessTimeouts;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Subscribes an index node's shards to the best current relay by {@link RelayAssignment}. Its state is confined to the
+ * event loop.
+ */
+public final class RelayChannelClient implements ChannelClient, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayChannelClient.class);
+    private static final Duration SELECT_INTERVAL = Duration.ofMillis(50);
+    private static final long MIN_WINDOW_BYTES = 256 << 10;
+    private static final long MAX_WINDOW_BYTES = 16 << 20;
+
+    /** A backfill costs far more than waiting this long for a relay that restarts or lags, and may get the position. */
+    private static final long RESTART_GRACE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** A shard returns to a better relay after one to two times this, so that a restarted relay is loaded gradually. */
+    private static final long RETURN_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private final RoleContext context;
+    private final Subscriber subscriber;
+    private final long totalWindowBytes;
+    private final List<ShardSubscription> subscriptions = new ArrayList<>();
+    private final ProgressTracker progress;
+    private final List<EventLoop.Timer> timers;
+    private List<Source> liveRelays = List.of();
+    private RelayAssignment assignment;
+
+    private RelayChannelClient(RoleContext context) {
+        this.context = context;
+        totalWindowBytes = context.getHeapBudget().getBytes(Pool.RECEIVED_BATCHES);
+        this.progress = new ProgressTracker(context.loop());
+        subscriber = new Subscriber(context);
+        assignment = RelayAssignment.assignRelays(context.getTopology(), context.node(), List.of());
+        timers = List.of(
+                context.loop()
+                        .schedulePeriodically(
+                                LivenessTimeouts.POLL_INTERVAL,
+                                () -> subscriber.pollSources(listRelays(), Role.RELAY, 0)),
+                context.loop().schedulePeriodically(SELECT_INTERVAL, this::updateSubscriptions));
+    }
+
+    public static RelayChannelClient start(RoleContext context) {
+        return new RelayChannelClient(context);
+    }
+
+    @Override
+    public Subscription subscribe(long afterSeqNo, History history, ShardFilter filter, Listener listener) {
+        ShardSubscription subscription = new ShardSubscription(afterSeqNo, history, filter, listener);
+        context.loop().execute(() -> {
+            subscriptions.add(subscription);
+            subscription.updateRelay();
+        });
+        return subscription;
+    }
+
+    @Override
+    public void close() {
+        timers.forEach(EventLoop.Timer::cancel);
+        subscriber.close();
+    }
+
+    private void updateSubscriptions() {
+        liveRelays = subscriber.listLiveSources(listRelays(), Role.RELAY);
+        List<String> wanRelays = liveRelays.stream()
+                .filter(relay -> relay.status().upstream().pullsWanCopy())
+                .map(relay -> relay.address().node())
+                .toList();
+        assignment = RelayAssignment.assignRelays(context.getTopology(), context.node(), wanRelays);
+        progress.selectCurrent(liveRelays, 0, context.loop().getNanoTime());
+        List.copyOf(subscriptions).forEach(ShardSubscription::updateRelay);
+    }
+
+    private List<String> listRelays() {
+        return context.getTopology().listNodes(context.node().region(), Role.RELAY);
+    }
+
+    private final class ShardSubscription implements Subscription, InboundStream.Sink {
+        private final ShardFilter filter;
+        private final Listener listener;
+        private final AtomicLong unreleasedBytes = new AtomicLong();
+        private volatile boolean closed;
+        private long seqNo;
+        private History history;
+        private @Nullable InboundStream stream;
+        private long gaplessNanos = context.loop().getNanoTime();
+        private long bestRelayNanos = gaplessNanos;
+        private long returnDelayNanos;
+        private boolean atGap;
+        private boolean fetchingStartPoint;
+        private boolean historyMismatch;
+
+        ShardSubscription(long afterSeqNo, History history, ShardFilter filter, Listener listener) {
+            this.seqNo = afterSeqNo;
+            this.history = history;
+            this.filter = filter;
+            this.listener = listener;
+        }
+
+        @Override
+        public void releaseCredit(Batch batch) {
+            unreleasedBytes.addAndGet(-StreamMessages.getCreditBytes(batch));
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            context.loop().execute(() -> {
+                subscriptions.remove(this);
+                closeStream();
+            });
+        }
+
+        @Override
+        public boolean isAtGap() {
+            return atGap;
+        }
+
+        @Override
+        public long getAvailableBytes() {
+            long shareBytes = totalWindowBytes / Math.max(1, subscriptions.size());
+            return Math.clamp(shareBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES) - unreleasedBytes.get();
+        }
+
+        @Override
+        public void onBatch(InboundStream source, Batch batch) {
+            if (!closed) {
+                seqNo = batch.lastSeqNo();
+                history = source.getHistory();
+                unreleasedBytes.addAndGet(StreamMessages.getCreditBytes(batch));
+                listener.onBatch(batch);
+            }
+        }
+
+        @Override
+        public void onEnd(InboundStream source, EndReason reason) {
+            LOG.debug(
+                    "the subscription of {} to {} ended: {}",
+                    filter,
+                    source.getSource().node(),
+                    reason);
+        }
+
+        void updateRelay() {
+            List<Source> compatible = listCompatibleRelays();
+            List<Source> current = compatible.stream()
+                    .filter(relay -> relay.status().canServe(seqNo)
+                            && progress.isCurrent(relay.status().getHeadSeqNo()))
+                    .toList();
+            List<Source> candidates = !current.isEmpty()
+                    ? current
+                    : compatible.stream()
+                            .filter(relay -> relay.status().continuesAfter(seqNo))
+                            .toList();
+            Optional<Source> longest = compatible.stream()
+                    .filter(relay -> relay.status().getHeadSeqNo() > seqNo)
+                    .max(Comparator.comparingLong(relay -> relay.status().getHeadSeqNo()));
+            long nowNanos = context.loop().getNanoTime();
+            if (!candidates.isEmpty() || longest.isEmpty()) {
+                gaplessNanos = nowNanos;
+            }
+            atGap = nowNanos - gaplessNanos > context.loop().scaleTimeout(LivenessTimeouts.SHARD_GAP_DELAY.toNanos());
+            if (!candidates.isEmpty()) {
+                subscribeToBest(candidates, nowNanos);
+            } else if (nowNanos - gaplessNanos
+                    > (isAnyRelayRestarting()
+                                    || compatible.stream()
+                                            .anyMatch(relay -> relay.status().canServe(seqNo))
+                            ? RESTART_GRACE_NANOS
+                            : context.loop().scaleTimeout(LivenessTimeouts.SHARD_GAP_DELAY.toNanos()))) {
+                longest.ifPresent(relay -> restartAfterGap(relay.address()));
+            }
+        }
+
+        private List<Source> listCompatibleRelays() {
+            List<Source> compatible = liveRelays.stream()
+                    .filter(relay -> !relay.conflictsWith(history, seqNo))
+                    .toList();
+            // The relays pass a re-seed at slightly different times, which is no error.
+            boolean mismatch = liveRelays.stream()
+                    .anyMatch(relay ->
+                            !compatible.contains(relay) && relay.status().getHeadSeqNo() >= history.reseedSeqNo());
+            if (mismatch && !historyMismatch) {
+                LOG.error("a relay has a history that conflicts with that of {} at seqNo {}", filter, seqNo);
+            }
+            historyMismatch = mismatch;
+            return compatible;
+        }
+
+        private boolean isAnyRelayRestarting() {
+            return listRelays().stream()
+                    .filter(node -> liveRelays.stream()
+                            .noneMatch(relay -> relay.address().node().equals(node)))
+                    .anyMatch(node -> subscriber.getStatusAgeNanos(node, Role.RELAY) < RESTART_GRACE_NANOS);
+        }
+
+        private void subscribeToBest(List<Source> candidates, long nowNanos) {
+            int bestRank = candidates.stream()
+                    .mapToInt(relay -> getRank(relay.address()))
+                    .min()
+                    .orElseThrow();
+            InboundStream open = stream;
+            if (open != null
+                    && !open.isClosed()
+                    && candidates.stream().anyMatch(relay -> relay.address().equals(open.getSource()))) {
+                bestRelayNanos = getRank(open.getSource()) == bestRank ? nowNanos : bestRelayNanos;
+                if (nowNanos - bestRelayNanos < returnDelayNanos) {
+                    return;
+                }
+            }
+            if (!closed) {
+                closeStream();
+                List<Source> best = candidates.stream()
+                        .filter(relay -> getRank(relay.address()) == bestRank)
+                        .toList();
+                Source relay = best.get(context.random().nextInt(best.size()));
+                stream = subscriber.openStream(relay.address(), seqNo, history, filter, this);
+                bestRelayNanos = nowNanos;
+                returnDelayNanos = context.random().nextLong(RETURN_DELAY_NANOS, 2 * RETURN_DELAY_NANOS);
+            }
+        }
+
+        private int getRank(Address relay) {
+            return assignment.getRank(relay.node());
+        }
+
+        private void restartAfterGap(Address relay) {
+            if (fetchingStartPoint) {
+                return;
+            }
+            fetchingStartPoint = true;
+            long gapSeqNo = seqNo;
+            subscriber.fetchStartPoint(relay, new StartPointRequest(gapSeqNo, false), history, start -> {
+                fetchingStartPoint = false;
+                if (start.isPresent() && seqNo == gapSeqNo && !closed) {
+                    closeStream();
+                    seqNo = start.get().afterSeqNo();
+                    history = start.get().checkpoint().catalog().history();
+                    gaplessNanos = context.loop().getNanoTime();
+                    listener.onGap(start.get().checkpoint());
+                }
+            });
+        }
+
+        private void closeStream() {
+            if (stream != null) {
+                stream.close();
+            }
+        }
+    }
+}

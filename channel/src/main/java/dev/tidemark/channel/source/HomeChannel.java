@@ -1,0 +1,144 @@
+package dev.tidemark.channel.source;
+
+import dev.tidemark.channel.Checkpoint;
+import dev.tidemark.channel.DiskThreads;
+import dev.tidemark.channel.backfill.PacedBackfillRequest;
+import dev.tidemark.channel.log.SegmentLog;
+import dev.tidemark.channel.log.StartPoint;
+import dev.tidemark.channel.stream.HoleRepair;
+import dev.tidemark.channel.stream.Publisher;
+import dev.tidemark.channel.stream.Subscriber;
+import dev.tidemark.channel.stream.Upstream;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.runtime.Disk;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.core.runtime.FileDisk;
+import dev.tidemark.transport.RoleContext;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Function;
+
+/** The channel on a log node: it stores committed batches and serves them to relays. Thread-safe. */
+public final class HomeChannel implements AutoCloseable {
+    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+    private static final Duration REPAIR_INTERVAL = Duration.ofMillis(250);
+
+    private final RoleContext context;
+    private final SegmentLog log;
+    private final Publisher publisher;
+    private final Subscriber subscriber;
+    private final HoleRepair repair;
+    private final EventLoop.Timer repairTimer;
+    private final Runnable onClose;
+    private volatile boolean leader;
+
+    private long headSeqNo;
+    private long bytesSinceSync;
+    private CompletableFuture<Void> previousSync = CompletableFuture.completedFuture(null);
+
+    /** Recovers the log from {@code disk} and starts serving it. Runs {@code onClose} last when it is closed. */
+    public HomeChannel(RoleContext context, Disk disk, Executor diskExecutor, Runnable onClose) {
+        this.context = context;
+        this.onClose = onClose;
+        log = SegmentLog.open(context, disk, diskExecutor);
+        headSeqNo = log.getHeadSeqNo();
+        publisher = new Publisher(context, log, () -> Upstream.ofLogNode(leader));
+        subscriber = new Subscriber(context);
+        repair = new HoleRepair(log, subscriber);
+        PacedBackfillRequest.registerSource(context);
+        repairTimer = context.loop().schedulePeriodically(REPAIR_INTERVAL, this::repairHoles);
+    }
+
+    /** Recovers the log from {@code directory} and starts serving it. Blocks. */
+    public static HomeChannel open(RoleContext context, Path directory) {
+        ExecutorService diskExecutor = DiskThreads.createExecutor("home-channel-disk-");
+        return new HomeChannel(context, new FileDisk(directory), diskExecutor, diskExecutor::shutdown);
+    }
+
+    /** Returns the last position that was recovered, appended or reset to; 0 for an empty log. */
+    public synchronized long getHeadSeqNo() {
+        return headSeqNo;
+    }
+
+    /**
+     * Publishes the committed batch that follows the head, and ignores one at or before it. The caller bounds memory
+     * by waiting for the result, which is already complete unless the disk is far behind.
+     */
+    public synchronized CompletableFuture<Void> append(Batch batch) {
+        if (batch.lastSeqNo() <= headSeqNo) {
+            return CompletableFuture.completedFuture(null);
+        }
+        // A history may begin at any seqNo. Its first batch covers the unused positions, so 0 is always its start.
+        Batch covering = headSeqNo == 0 && isFirstOfHistory(batch)
+                ? new Batch(1, batch.lastSeqNo(), batch.tick(), batch.payload())
+                : batch;
+        if (covering.firstSeqNo() != headSeqNo + 1) {
+            throw new IllegalArgumentException(
+                    "batch firstSeqNo " + batch.firstSeqNo() + " does not follow headSeqNo " + headSeqNo);
+        }
+        headSeqNo = batch.lastSeqNo();
+        context.loop().execute(() -> publisher.publishBatch(covering));
+        bytesSinceSync += batch.payload().length;
+        if (bytesSinceSync < MAX_UNSYNCED_BYTES / 2) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> result = previousSync;
+        previousSync = sync();
+        bytesSinceSync = 0;
+        return result;
+    }
+
+    /**
+     * Continues the log after {@code afterSeqNo}, if that is past the head. The skipped records are fetched from
+     * another log node, if one holds them.
+     *
+     * @param checkpoint the newest tick at or before {@code afterSeqNo}, and its catalog
+     */
+    public synchronized void reset(Checkpoint checkpoint, long afterSeqNo) {
+        if (afterSeqNo > headSeqNo) {
+            headSeqNo = afterSeqNo;
+            context.loop().execute(() -> publisher.resetLog(new StartPoint(afterSeqNo, checkpoint)));
+        }
+    }
+
+    /** Completes once everything appended so far is durable. */
+    public CompletableFuture<Void> sync() {
+        return CompletableFuture.supplyAsync(log::sync, context.loop()).thenCompose(Function.identity());
+    }
+
+    /** Relays prefer the leader for the live stream, because it commits first, and a follower for backfills. */
+    public void setLeader(boolean leader) {
+        this.leader = leader;
+    }
+
+    @Override
+    public void close() {
+        repairTimer.cancel();
+        subscriber.close();
+        publisher.close();
+        log.close();
+        onClose.run();
+    }
+
+    private void repairHoles() {
+        if (log.listRanges().size() > 1) {
+            List<String> peers = context.getTopology().listLogNodes().stream()
+                    .filter(node -> !node.equals(context.node().name()))
+                    .toList();
+            subscriber.pollSources(peers, Role.LOG, 0);
+            repair.startRepair(subscriber.listLiveSources(peers, Role.LOG));
+        }
+    }
+
+    private static boolean isFirstOfHistory(Batch batch) {
+        return batch.findCatalog()
+                .flatMap(catalog -> catalog.history().epochs().stream().findFirst())
+                .filter(epoch -> epoch.firstSeqNo() == batch.firstSeqNo())
+                .isPresent();
+    }
+}

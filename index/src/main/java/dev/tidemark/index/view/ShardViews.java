@@ -1,0 +1,19 @@
+package dev.tidemark.index.view;
+
+import dev.tidemark.core.catalog.ShardId;
+import java.util.Optional;
+
+/** The readers that an index node holds. Thread-safe and non-blocking. */
+public interface ShardViews {
+    /** The status of the {@code ApiException} with which an index node declines a read at a tick that it lacks. */
+    int TICK_NOT_HELD_STATUS = 423;
+
+    /** Returns the view of {@code shard} at exactly the tick {@code seqNo}, if this node holds it. */
+    Optional<ShardView> acquireView(ShardId shard, long seqNo);
+
+    /** Reports that a read of {@code shard} met an I/O error or corruption, so that the replica is restored. */
+    void failReplica(ShardId shard, Throwable cause);
+
+    /** Reports that a read of {@code shard} failed unexpectedly, so that the replica's files are verified at once. */
+    void verifyReplica(ShardId shard);
+}

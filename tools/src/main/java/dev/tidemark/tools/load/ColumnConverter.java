@@ -1,0 +1,156 @@
+package dev.tidemark.tools.load;
+
+import dev.tidemark.tools.load.ValueFormats.ValueFormat;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.LongNode;
+
+/**
+ * Converts the values of one CSV column or JSON field to the field's type. It never guesses: a cell that the remaining formats read
+ * differently is an error. Immutable.
+ *
+ * @param ambiguityOption the option that chooses between the formats
+ */
+record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityOption) {
+    private static final Set<String> MISSING_VALUES =
+            Set.of("", "na", "n/a", "#n/a", "null", "none", "nan", "-", "\\n");
+    private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
+    private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d{2}-\\d{2}(T\\d{2}:[\\d:.+Z-]+)?");
+
+    /** Returns nothing for a type whose cells are sent as they are. */
+    static Optional<ColumnConverter> create(String type, InputOptions options) {
+        return Optional.ofNullable(
+                switch (type) {
+                    case "long", "integer", "short", "byte", "double", "float" ->
+                        new ColumnConverter(
+                                type, ValueFormats.listNumberFormats(options), "--decimal-separator point or comma");
+                    case "date" ->
+                        new ColumnConverter(type, ValueFormats.listDateFormats(options), "--date-order dmy or mdy");
+                    case "boolean" -> new ColumnConverter(type, List.of(ValueFormats::parseBoolean), "");
+                    default -> null;
+                });
+    }
+
+    static boolean isMissingValue(String text) {
+        return MISSING_VALUES.contains(text.toLowerCase(Locale.ROOT));
+    }
+
+    static boolean isPlainNumber(String text) {
+        return PLAIN_NUMBER.matcher(text).matches();
+    }
+
+    static boolean isLong(JsonNode number) {
+        return !hasFraction(number) && number.canConvertToLong();
+    }
+
+    private static boolean hasFraction(JsonNode number) {
+        return number.decimalValue().stripTrailingZeros().scale() > 0;
+    }
+
+    /** Returns whether {@code number} is a 64-bit integer that no double equals. */
+    static boolean isRoundedByDouble(JsonNode number) {
+        return isLong(number) && new BigDecimal(number.doubleValue()).compareTo(number.decimalValue()) != 0;
+    }
+
+    boolean canRead(JsonNode value) {
+        return value.isString() && !listReadings(value.asString()).isEmpty();
+    }
+
+    /** Strings that are all in JSON's number syntax have a decimal point, unless an option says otherwise. */
+    ColumnConverter narrowToJsonStrings(List<String> texts) {
+        return !type.equals("date") && texts.stream().allMatch(ColumnConverter::isPlainNumber)
+                ? new ColumnConverter(
+                        type,
+                        List.of(text -> isPlainNumber(text) ? formats.getFirst().parseValue(text) : Optional.empty()),
+                        ambiguityOption)
+                : narrowTo(texts);
+    }
+
+    /** Keeps the formats that read the most of {@code cells}. */
+    ColumnConverter narrowTo(List<String> cells) {
+        List<Long> counts = formats.stream()
+                .map(format -> cells.stream()
+                        .filter(cell -> format.parseValue(cell).isPresent())
+                        .count())
+                .toList();
+        long maxCount = Collections.max(counts);
+        return new ColumnConverter(
+                type,
+                IntStream.range(0, counts.size())
+                        .filter(index -> counts.get(index) == maxCount)
+                        .mapToObj(formats::get)
+                        .toList(),
+                ambiguityOption);
+    }
+
+    /** Returns the distinct values that {@code text} may mean. */
+    List<JsonNode> listReadings(String text) {
+        return formats.stream()
+                .flatMap(format -> format.parseValue(text).stream())
+                .distinct()
+                .toList();
+    }
+
+    Optional<String> findAmbiguity(String text) {
+        List<JsonNode> readings = listReadings(text);
+        return readings.size() > 1 ? Optional.of(describeAmbiguity(text, readings)) : Optional.empty();
+    }
+
+    private String describeAmbiguity(String text, List<JsonNode> readings) {
+        return "[" + text + "] may mean " + readings.getFirst() + " or " + readings.getLast() + "; pass "
+                + ambiguityOption;
+    }
+
+    /** Throws {@link IllegalArgumentException} with the reason if {@code text} has no single value of this type. */
+    JsonNode convertCell(String text) {
+        List<JsonNode> readings = listReadings(text);
+        if (readings.size() > 1) {
+            throw new IllegalArgumentException(describeAmbiguity(text, readings));
+        }
+        if (readings.isEmpty() && type.equals("date") && text.matches("\\d{12,13}")) {
+            return LongNode.valueOf(Long.parseLong(text));
+        }
+        if (readings.isEmpty()) {
+            throw new IllegalArgumentException("[" + text + "] is not a " + type + " in this field's format"
+                    + (type.equals("date") ? "; see --date-format" : ""));
+        }
+        checkPrecision(readings.getFirst());
+        return readings.getFirst();
+    }
+
+    /** Converts only strings that the server cannot parse. The server judges a value that no format reads. */
+    JsonNode convertJsonValue(JsonNode value) {
+        if (!value.isString()) {
+            checkPrecision(value);
+            return value;
+        }
+        String text = value.asString();
+        if (ISO_DATE.matcher(text).matches() || !canRead(value)) {
+            return value;
+        }
+        JsonNode converted = convertCell(text);
+        boolean isEquivalent = converted.isNumber()
+                ? isPlainNumber(text) && new BigDecimal(text).compareTo(converted.decimalValue()) == 0
+                : text.equals(converted.asString());
+        return isEquivalent ? value : converted;
+    }
+
+    private void checkPrecision(JsonNode value) {
+        if (value.isNumber() && INTEGER_TYPES.contains(type) && hasFraction(value)) {
+            throw new IllegalArgumentException(
+                    "[" + value + "] has a fraction, but the field's type is " + type + "; map it as double");
+        }
+        if (value.isNumber() && type.equals("double") && isRoundedByDouble(value)) {
+            throw new IllegalArgumentException(
+                    "[" + value + "] has more digits than the type double holds; map it as long or keyword");
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.tidemark.tools.load;
+
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns the rows of a file into documents that fit given mappings. Not thread-safe. */
+public final class DocumentReader {
+    private static final String METADATA_ID_FIELD = "_id";
+    private static final String METADATA_VERSION_FIELD = "_version";
+    /** Holds the whole document in a row of {@code tidemark export}, or null for a delete. */
+    private static final String METADATA_SOURCE_FIELD = "_source";
+
+    static final Set<String> METADATA_FIELDS = Set.of(METADATA_ID_FIELD, METADATA_VERSION_FIELD);
+
+    /** {@code version} is 1 if the file has no version field. {@code source} is a null node for a delete. */
+    public record Document(long lineNumber, String id, long version, JsonNode source) {}
+
+    private final InputFile file;
+    private final SourceConverter converter;
+    private final @Nullable String idField;
+    private final @Nullable String versionField;
+    /** Generated ids are made here, not by the server, so that repeating a write cannot duplicate its document. */
+    private final String generatedIdPrefix =
+            Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), 36) + "-";
+
+    private long rowCount;
+
+    /** Fails, before anything is written, if the first rows leave the format of a field ambiguous. */
+    public DocumentReader(InputFile file, JsonNode mappings, Consumer<String> log) throws IOException {
+        this.file = file;
+        Set<String> fieldNames = new LinkedHashSet<>();
+        file.getSample().forEach(row -> fieldNames.addAll(row.fields().propertyNames()));
+        idField = findRequestedField(fieldNames, "--id-field", file.getOptions().idField)
+                .or(() -> findIdField(fieldNames))
+                .orElse(null);
+        versionField = findRequestedField(fieldNames, "--version-field", file.getOptions().versionField)
+                .orElse(fieldNames.contains(METADATA_VERSION_FIELD) ? METADATA_VERSION_FIELD : null);
+        log.accept(
+                idField == null
+                        ? "generating document ids; --id-field takes them from a field"
+                        : "taking document ids from [" + idField + "]");
+        if (versionField != null) {
+            log.accept("taking external versions from [" + versionField + "]");
+        }
+        converter = new SourceConverter(file, mappings, log);
+    }
+
+    /** Fails if the first rows leave the type of a field ambiguous. */
+    public static ObjectNode proposeMappings(InputFile file, Consumer<String> log) throws IOException {
+        if (file.getSample().stream().anyMatch(row -> row.fields().has(METADATA_SOURCE_FIELD))) {
+            throw new IOException(
+                    file.getPath() + " has rows with [_source], which need an existing index or --mappings");
+        }
+        return new MappingProposal(file, log).proposeMappings();
+    }
+
+    public boolean hasVersionField() {
+        return versionField != null;
+    }
+
+    private Optional<String> findRequestedField(Set<String> fieldNames, String option, @Nullable String name)
+            throws IOException {
+        if (name != null && !fieldNames.contains(name)) {
+            throw new IOException(
+                    file.getPath() + " has no field [" + name + "] for " + option + "; its fields are " + fieldNames);
+        }
+        return Optional.ofNullable(name);
+    }
+
+    private static Optional<String> findIdField(Set<String> fieldNames) {
+        return fieldNames.contains(METADATA_ID_FIELD)
+                ? Optional.of(METADATA_ID_FIELD)
+                : fieldNames.stream().filter("id"::equalsIgnoreCase).findFirst();
+    }
+
+    /** Returns the next document, or null at the end. Rows that yield none go to {@code rejectionConsumer}. */
+    public @Nullable Document readDocument(Consumer<Row.Rejected> rejectionConsumer) throws IOException {
+        for (Row row = file.readRow(); row != null; row = file.readRow()) {
+            rowCount++;
+            switch (row) {
+                case Row.Rejected rejected -> rejectionConsumer.accept(rejected);
+                case Row.Parsed parsed -> {
+                    try {
+                        return convertRow(parsed);
+                    } catch (IllegalArgumentException e) {
+                        rejectionConsumer.accept(new Row.Rejected(parsed.lineNumber(), String.valueOf(e.getMessage())));
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    private String getId(ObjectNode fields) {
+        if (idField == null) {
+            return generatedIdPrefix + rowCount;
+        }
+        JsonNode id = fields.path(idField);
+        if (!(id.isString() || id.isNumber()) || id.asString().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "the id field [" + idField + "] is empty, or neither a string nor a number");
+        }
+        return id.asString();
+    }
+
+    private long getVersion(ObjectNode fields) {
+        if (versionField == null) {
+            return 1;
+        }
+        String text = fields.path(versionField).asString("");
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(
+                    "the version field [" + versionField + "] must be a 64-bit integer, got [" + text + "]", e);
+        }
+    }
+
+    private Document convertRow(Row.Parsed row) {
+        ObjectNode source = row.fields();
+        JsonNode exportedSource = source.path(METADATA_SOURCE_FIELD);
+        if (exportedSource.isObject() || exportedSource.isNull()) {
+            return new Document(row.lineNumber(), getId(source), getVersion(source), exportedSource);
+        }
+        Document document = new Document(row.lineNumber(), getId(source), getVersion(source), source);
+        converter.convertSource(source.remove(METADATA_FIELDS));
+        return document;
+    }
+}

@@ -1,0 +1,171 @@
+package dev.tidemark.tools.load;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.tools.ParallelTasks;
+import dev.tidemark.tools.client.BulkWriter;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.WriteResult;
+import dev.tidemark.tools.load.DocumentReader.Document;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Sends documents in concurrent bulks. An id always uses the same lane, a lane sends one bulk at a time, and a bulk
+ * holds an id once. Of several rows with one id and version the last therefore wins, also when items are retried.
+ */
+public final class DocumentUpload {
+    private static final int LANE_COUNT = 8;
+    private static final int MAX_BULK_DOCUMENTS = 1_000;
+    private static final int MAX_BULK_BYTES = 2 << 20;
+
+    /** How a row competes with a stored document of the same id. */
+    public enum Versioning {
+        /** Rows have version 1. They raise no stored version, and are rejected if the document has a higher one. */
+        INITIAL,
+        /** Rows have external versions. A row below the stored version is outdated, which is not an error. */
+        EXTERNAL,
+        /** Rows replace any document, and raise its version by one. */
+        OVERWRITE
+    }
+
+    /** {@code replacedCount} of the saved rows replaced a document or an earlier row with the same id. */
+    public record Totals(long savedCount, long replacedCount, long outdatedCount, long rejectedCount) {}
+
+    /** An empty {@code source} deletes the document. */
+    private record Item(long lineNumber, String id, long version, byte[] source) {}
+
+    private static final class Lane {
+        /** An empty bulk ends the lane. */
+        final BlockingQueue<List<Item>> bulks = new ArrayBlockingQueue<>(1);
+
+        final Map<String, Item> itemsById = new LinkedHashMap<>();
+        int byteCount;
+
+        void addItem(Item item) throws InterruptedException {
+            if (itemsById.containsKey(item.id())
+                    || itemsById.size() >= MAX_BULK_DOCUMENTS
+                    || byteCount >= MAX_BULK_BYTES) {
+                flushItems();
+            }
+            itemsById.put(item.id(), item);
+            byteCount += item.source().length;
+        }
+
+        void flushItems() throws InterruptedException {
+            if (!itemsById.isEmpty()) {
+                bulks.put(List.copyOf(itemsById.values()));
+                itemsById.clear();
+                byteCount = 0;
+            }
+        }
+    }
+
+    private final BulkWriter writer;
+    private final String bulkPath;
+    private final Versioning versioning;
+    private final Consumer<Row.Rejected> rejectionConsumer;
+    private final List<Lane> lanes =
+            Stream.generate(Lane::new).limit(LANE_COUNT).toList();
+    private final LongAdder savedCount = new LongAdder();
+    private final LongAdder replacedCount = new LongAdder();
+    private final LongAdder outdatedCount = new LongAdder();
+    private final LongAdder rejectedCount = new LongAdder();
+
+    /** {@code rejectionConsumer} is called from several threads. */
+    public DocumentUpload(
+            BulkWriter writer, String indexName, Versioning versioning, Consumer<Row.Rejected> rejectionConsumer) {
+        this.writer = writer;
+        this.versioning = versioning;
+        this.bulkPath = "/" + RestRequest.encodeSegment(indexName) + "/_bulk";
+        this.rejectionConsumer = rejectionConsumer;
+    }
+
+    /** Blocks until every row is saved or rejected. {@code progressListener} runs after each bulk, on any thread. */
+    public void uploadAll(DocumentReader reader, Runnable progressListener) throws IOException {
+        ParallelTasks.runAll(LANE_COUNT + 1, LANE_COUNT + 1, index -> {
+            if (index == LANE_COUNT) {
+                distributeDocuments(reader);
+                return;
+            }
+            BlockingQueue<List<Item>> bulks = lanes.get(index).bulks;
+            for (List<Item> bulk = bulks.take(); !bulk.isEmpty(); bulk = bulks.take()) {
+                writer.writeItems(bulk, this::encodeBulk, this::countResult);
+                progressListener.run();
+            }
+        });
+    }
+
+    public Totals getTotals() {
+        return new Totals(savedCount.sum(), replacedCount.sum(), outdatedCount.sum(), rejectedCount.sum());
+    }
+
+    private void distributeDocuments(DocumentReader reader) throws IOException, InterruptedException {
+        for (Document document = reader.readDocument(this::rejectRow);
+                document != null;
+                document = reader.readDocument(this::rejectRow)) {
+            lanes.get(Math.floorMod(document.id().hashCode(), LANE_COUNT))
+                    .addItem(new Item(
+                            document.lineNumber(),
+                            document.id(),
+                            document.version(),
+                            document.source().isNull()
+                                    ? new byte[0]
+                                    : Json.MAPPER.writeValueAsBytes(document.source())));
+        }
+        for (Lane lane : lanes) {
+            lane.flushItems();
+        }
+        for (Lane lane : lanes) {
+            lane.bulks.put(List.of());
+        }
+    }
+
+    private RestRequest encodeBulk(List<Item> items) {
+        ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        for (Item item : items) {
+            Map<String, Object> action = versioning == Versioning.OVERWRITE
+                    ? Map.of("_id", item.id())
+                    : Map.of("_id", item.id(), "version", item.version(), "version_type", "external_gte");
+            boolean deletes = item.source().length == 0;
+            lines.writeBytes(Json.MAPPER.writeValueAsBytes(Map.of(deletes ? "delete" : "index", action)));
+            lines.write('\n');
+            if (!deletes) {
+                lines.writeBytes(item.source());
+                lines.write('\n');
+            }
+        }
+        return RestRequest.createBulk(bulkPath, lines.toByteArray());
+    }
+
+    private void countResult(Item item, WriteResult result, boolean maybeRepeated) throws IOException {
+        if (result.isSaved()) {
+            savedCount.increment();
+            replacedCount.add(result.status() == 200 && !maybeRepeated ? 1 : 0);
+        } else if (result.status() == 409 && versioning == Versioning.EXTERNAL) {
+            outdatedCount.increment();
+        } else if (result.status() == 409 && versioning == Versioning.INITIAL) {
+            rejectRow(new Row.Rejected(
+                    item.lineNumber(),
+                    "document [" + item.id() + "] has a version above 1 and may be newer than this row; pass"
+                            + " --version-field NAME, or --overwrite if no writer uses external versions"));
+        } else if (List.of(400, 409, 410, 413).contains(result.status())) {
+            rejectRow(new Row.Rejected(item.lineNumber(), result.error()));
+        } else {
+            throw new IOException(
+                    "line " + item.lineNumber() + " failed with status " + result.status() + ": " + result.error());
+        }
+    }
+
+    private void rejectRow(Row.Rejected row) {
+        rejectedCount.increment();
+        rejectionConsumer.accept(row);
+    }
+}

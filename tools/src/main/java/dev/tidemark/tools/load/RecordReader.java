@@ -1,0 +1,142 @@
+package dev.tidemark.tools.load;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Splits delimited text into records of cells. */
+sealed interface RecordReader {
+    static RecordReader create(BufferedReader input, String delimiter) throws IOException {
+        return delimiter.equals("\t") ? new TabSeparated(input) : new Rfc4180(input, delimiter);
+    }
+
+    /** Returns null at the end of the input. */
+    @Nullable
+    List<String> readRecord() throws IOException;
+
+    long getReadLineCount();
+
+    final class Rfc4180 implements RecordReader {
+        private final CSVParser parser;
+        private final Iterator<CSVRecord> records;
+
+        Rfc4180(Reader input, String delimiter) throws IOException {
+            parser = CSVFormat.RFC4180
+                    .builder()
+                    .setDelimiter(delimiter)
+                    .setIgnoreSurroundingSpaces(true)
+                    .get()
+                    .parse(input);
+            records = parser.iterator();
+        }
+
+        @Override
+        public @Nullable List<String> readRecord() throws IOException {
+            try {
+                return records.hasNext() ? records.next().toList() : null;
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
+        }
+
+        @Override
+        public long getReadLineCount() {
+            return parser.getCurrentLineNumber();
+        }
+    }
+
+    /**
+     * Spreadsheets quote the cells of a TSV file as in RFC 4180, and databases do not quote them. A record that is not
+     * valid RFC 4180 is therefore one line, and its quotes are text.
+     */
+    final class TabSeparated implements RecordReader {
+        private static final int MAX_RECORD_LINES = 1_000;
+
+        private final BufferedReader input;
+        private final Deque<String> unreadLines = new ArrayDeque<>();
+        private long readLineCount;
+
+        private TabSeparated(BufferedReader input) {
+            this.input = input;
+        }
+
+        @Override
+        public @Nullable List<String> readRecord() throws IOException {
+            String line = readLine();
+            if (line == null) {
+                return null;
+            }
+            List<String> cells = List.of(line.split("\t", -1));
+            if (cells.stream().anyMatch(cell -> cell.stripLeading().startsWith("\""))) {
+                List<String> lines = readUntilQuotesClose(line);
+                List<String> unquotedCells = parseQuotedRecord(lines);
+                if (unquotedCells != null) {
+                    readLineCount += lines.size();
+                    return unquotedCells;
+                }
+                lines.subList(1, lines.size()).reversed().forEach(unreadLines::addFirst);
+            }
+            readLineCount++;
+            return cells;
+        }
+
+        private @Nullable String readLine() throws IOException {
+            return unreadLines.isEmpty() ? input.readLine() : unreadLines.removeFirst();
+        }
+
+        private List<String> readUntilQuotesClose(String firstLine) throws IOException {
+            List<String> lines = new ArrayList<>();
+            long quoteCount = 0;
+            for (String line = firstLine; line != null; line = readLine()) {
+                lines.add(line);
+                quoteCount += countCharacter(line, '"');
+                if (quoteCount % 2 == 0 || lines.size() == MAX_RECORD_LINES) {
+                    break;
+                }
+            }
+            return lines;
+        }
+
+        /** Returns null unless {@code lines} are one RFC 4180 record. */
+        private static @Nullable List<String> parseQuotedRecord(List<String> lines) {
+            String text = String.join("\n", lines);
+            try {
+                RecordReader reader = new Rfc4180(new StringReader(text), "\t");
+                List<String> cells = reader.readRecord();
+                if (cells == null || reader.readRecord() != null) {
+                    return null;
+                }
+                boolean hasAdjacentQuotedCells = text.contains("\"\t\"");
+                // An unclosed quote in one row and an inch mark in a later row would enclose the rows between them.
+                boolean joinsRows = !hasAdjacentQuotedCells
+                        && lines.size() > 1
+                        && cells.size() > 1
+                        && lines.stream()
+                                .allMatch(line -> line.isEmpty() || countCharacter(line, '\t') >= cells.size() - 1);
+                return joinsRows ? null : cells;
+            } catch (IOException e) {
+                return null;
+            }
+        }
+
+        private static long countCharacter(String line, char expected) {
+            return line.chars().filter(character -> character == expected).count();
+        }
+
+        @Override
+        public long getReadLineCount() {
+            return readLineCount;
+        }
+    }
+}

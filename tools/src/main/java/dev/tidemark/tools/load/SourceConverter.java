@@ -1,0 +1,107 @@
+package dev.tidemark.tools.load;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.NullNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Converts the values of a file's rows to the types of their fields, and reports unmapped fields. Not thread-safe. */
+final class SourceConverter {
+    private static final int MAX_REPORTED_FIELDS = 1_000;
+
+    private final InputFile file;
+    private final Consumer<String> log;
+    private final Map<String, ColumnConverter> convertersByPath = new HashMap<>();
+    private final Set<String> objectPaths = new HashSet<>(Set.of(""));
+    private final Set<String> mappedPaths = new HashSet<>();
+    private final Set<String> reportedPaths = new HashSet<>();
+
+    /** Fails if the first rows leave the format of a field ambiguous. */
+    SourceConverter(InputFile file, JsonNode mappings, Consumer<String> log) throws IOException {
+        this.file = file;
+        this.log = log;
+        addProperties("", mappings);
+        narrowConverters(FieldSample.createRoot(file.getSample()));
+    }
+
+    private void addProperties(String parentPath, JsonNode parentMapping) {
+        parentMapping.path("properties").forEachEntry((name, mapping) -> {
+            String path = FieldSample.joinPath(parentPath, name);
+            mappedPaths.add(path);
+            for (int dotIndex = path.indexOf('.'); dotIndex >= 0; dotIndex = path.indexOf('.', dotIndex + 1)) {
+                objectPaths.add(path.substring(0, dotIndex));
+            }
+            if (!mapping.has("format")) {
+                ColumnConverter.create(mapping.path("type").asString(""), file.getOptions())
+                        .ifPresent(converter -> convertersByPath.put(path, converter));
+            }
+            addProperties(path, mapping);
+        });
+    }
+
+    private void narrowConverters(FieldSample field) throws IOException {
+        ColumnConverter converter = convertersByPath.get(field.path());
+        if (converter != null) {
+            List<String> texts = field.listTexts();
+            converter = file.isCsv() ? converter.narrowTo(texts) : converter.narrowToJsonStrings(texts);
+            convertersByPath.put(field.path(), converter);
+            for (FieldSample.Value value : field.listPresentStrings()) {
+                Optional<String> ambiguity = converter.findAmbiguity(value.getText());
+                if (ambiguity.isPresent()) {
+                    throw new IOException(file.getPath() + ": " + field.describePosition(value) + ambiguity.get());
+                }
+            }
+        }
+        for (FieldSample property : field.groupByProperty().values()) {
+            narrowConverters(property);
+        }
+    }
+
+    /** Modifies {@code source}. Throws {@link IllegalArgumentException} if a value does not fit its field. */
+    void convertSource(ObjectNode source) {
+        convertValue("", source);
+    }
+
+    private JsonNode convertValue(String path, JsonNode value) {
+        ColumnConverter converter = convertersByPath.get(path);
+        if (value instanceof ArrayNode array) {
+            for (int index = 0; index < array.size(); index++) {
+                array.set(index, convertValue(path, array.get(index)));
+            }
+        } else if (value instanceof ObjectNode object && objectPaths.contains(path)) {
+            for (Map.Entry<String, JsonNode> property : object.properties()) {
+                property.setValue(convertValue(FieldSample.joinPath(path, property.getKey()), property.getValue()));
+            }
+            if (file.isCsv()) {
+                object.removeNulls();
+            }
+        } else if (converter != null) {
+            return convertScalar(path, converter, value);
+        } else if (!value.isNull()
+                && !mappedPaths.contains(path)
+                && reportedPaths.size() < MAX_REPORTED_FIELDS
+                && reportedPaths.add(path)) {
+            log.accept("field [" + path + "] is not in the mappings: it is stored, but cannot be searched");
+        }
+        return value;
+    }
+
+    private JsonNode convertScalar(String path, ColumnConverter converter, JsonNode value) {
+        if (value.isString() && ColumnConverter.isMissingValue(value.asString())) {
+            return NullNode.getInstance();
+        }
+        try {
+            return file.isCsv() ? converter.convertCell(value.asString()) : converter.convertJsonValue(value);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("field [" + path + "]: " + e.getMessage(), e);
+        }
+    }
+}

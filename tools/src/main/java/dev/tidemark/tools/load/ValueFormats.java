@@ -1,0 +1,157 @@
+package dev.tidemark.tools.load;
+
+import dev.tidemark.tools.load.InputOptions.DateOrder;
+import dev.tidemark.tools.load.InputOptions.DecimalSeparator;
+import java.math.BigDecimal;
+import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
+import tools.jackson.databind.node.DecimalNode;
+import tools.jackson.databind.node.StringNode;
+
+/** The ways in which people and spreadsheets write numbers, dates and booleans. */
+final class ValueFormats {
+    /** One convention. It returns nothing for text that does not follow it. */
+    interface ValueFormat {
+        Optional<JsonNode> parseValue(String text);
+    }
+
+    private static final String CURRENCY = "(?:\\p{Sc} ?)?";
+    private static final String TIME_PATTERN = "[['T'][,][ ][h:mm[:ss][ ]a][H:mm[:ss]";
+    private static final List<String> UNAMBIGUOUS_DATE_PATTERNS = List.of(
+            "uuuu-M-d",
+            "uuuu/M/d",
+            "uuuu.M.d",
+            "d.M.uuuu",
+            "[EEE[,] ]d MMM uuuu",
+            "d MMMM uuuu",
+            "d-MMM-uuuu",
+            "[EEE[,] ]MMM d[,] uuuu",
+            "MMMM d[,] uuuu");
+    /** The format of C's asctime, and with a zone that of date(1) and of Twitter's API. */
+    private static final String ASCTIME_PATTERN = "EEE MMM [ ]d HH:mm:ss [XX ]['UTC ']['GMT ']uuuu";
+    /** The name that JavaScript's Date.toString appends to the offset. */
+    private static final Pattern ZONE_COMMENT = Pattern.compile("(?<=[-+]\\d{4}) \\([^()]+\\)$");
+
+    private ValueFormats() {}
+
+    static List<ValueFormat> listNumberFormats(InputOptions options) {
+        return Stream.of(DecimalSeparator.values())
+                .filter(separator -> options.decimalSeparator == null || options.decimalSeparator == separator)
+                .map(separator -> separator == DecimalSeparator.POINT
+                        ? createNumberFormat('.', ',')
+                        : createNumberFormat(',', '.'))
+                .toList();
+    }
+
+    private static ValueFormat createNumberFormat(char decimalSeparator, char groupSeparator) {
+        String group = "[" + groupSeparator + " '\u2019\u202F]";
+        Pattern pattern = Pattern.compile(CURRENCY + "([-+\u2212]?)" + CURRENCY + "(?=[" + decimalSeparator + "]?\\d)"
+                + "([1-9]\\d{0,2}(?:" + group + "\\d{3}){1,9}|\\d{0,30})(?:[" + decimalSeparator
+                + "](\\d{1,30}))?([eE][-+]?\\d{1,2})?(?: ?\\p{Sc})?");
+        return text -> {
+            Matcher matcher = pattern.matcher(text);
+            if (!matcher.matches()) {
+                return Optional.empty();
+            }
+            BigDecimal value = new BigDecimal(matcher.group(1).replace('\u2212', '-') + "0"
+                            + matcher.group(2).replaceAll("\\D", "") + "." + Objects.toString(matcher.group(3), "0")
+                            + Objects.toString(matcher.group(4), ""))
+                    .stripTrailingZeros();
+            return Optional.of(DecimalNode.valueOf(value.setScale(Math.max(0, value.scale()))));
+        };
+    }
+
+    static List<ValueFormat> listDateFormats(InputOptions options) {
+        List<ValueFormat> valueFormats = new ArrayList<>();
+        for (DateOrder order : options.dateOrder == null ? List.of(DateOrder.values()) : List.of(options.dateOrder)) {
+            List<String> orderedPatterns =
+                    order == DateOrder.DMY ? List.of("d/M/uuuu", "d-M-uuuu") : List.of("M/d/uuuu", "M-d-uuuu");
+            List<DateTimeFormatter> formats = new ArrayList<>();
+            if (options.dateFormat != null) {
+                formats.add(createCustomFormat(options.dateFormat));
+            }
+            Stream.concat(UNAMBIGUOUS_DATE_PATTERNS.stream(), orderedPatterns.stream())
+                    .map(ValueFormats::createDateFormat)
+                    .forEach(formats::add);
+            formats.add(createCustomFormat(ASCTIME_PATTERN));
+            valueFormats.add(text -> {
+                String dateText = ZONE_COMMENT.matcher(text).replaceFirst("");
+                return formats.stream()
+                        .flatMap(format -> parseDate(dateText, format).stream())
+                        .findFirst();
+            });
+        }
+        return valueFormats;
+    }
+
+    private static DateTimeFormatter createCustomFormat(String pattern) {
+        try {
+            return new DateTimeFormatterBuilder()
+                    .parseCaseInsensitive()
+                    .appendPattern(pattern)
+                    .parseDefaulting(ChronoField.ERA, 1)
+                    .toFormatter(Locale.US)
+                    .withResolverStyle(ResolverStyle.STRICT);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("--date-format [" + pattern + "]: " + e.getMessage(), e);
+        }
+    }
+
+    private static DateTimeFormatter createDateFormat(String datePattern) {
+        return new DateTimeFormatterBuilder()
+                .parseCaseInsensitive()
+                .appendPattern(datePattern + TIME_PATTERN)
+                .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+                .appendPattern("][ ]['GMT']['UTC'][XXX][X][[ ]'UTC']]")
+                .toFormatter(Locale.US)
+                .withResolverStyle(ResolverStyle.STRICT);
+    }
+
+    /** Returns an ISO 8601 date, or an instant if {@code text} has a time. A time without an offset is in UTC. */
+    private static Optional<JsonNode> parseDate(String text, DateTimeFormatter format) {
+        // Most cells match few formats; an unresolved parse rejects them without the cost of an exception.
+        if (format.parseUnresolved(text, new ParsePosition(0)) == null) {
+            return Optional.empty();
+        }
+        try {
+            TemporalAccessor parsed = format.parse(text);
+            LocalDate date = LocalDate.from(parsed);
+            LocalTime time = parsed.query(TemporalQueries.localTime());
+            ZoneId zone = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), ZoneOffset.UTC);
+            return Optional.of(StringNode.valueOf(
+                    time == null
+                            ? date.toString()
+                            : date.atTime(time).atZone(zone).toInstant().toString()));
+        } catch (DateTimeException e) {
+            return Optional.empty();
+        }
+    }
+
+    static Optional<JsonNode> parseBoolean(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true", "yes", "1" -> Optional.of(BooleanNode.TRUE);
+            case "false", "no", "0" -> Optional.of(BooleanNode.FALSE);
+            default -> Optional.empty();
+        };
+    }
+}

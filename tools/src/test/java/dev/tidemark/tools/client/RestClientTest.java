@@ -1,0 +1,121 @@
+package dev.tidemark.tools.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RestClientTest {
+    private final RestClient client = new RestClient(2, new Credentials(null, "key"));
+    private final AtomicInteger requestCount = new AtomicInteger();
+    /** Bound but not listening, so connections to its port are refused. */
+    private final Socket refusingSocket = new Socket();
+
+    private HttpServer server;
+    private URI url;
+    private URI refusingUrl;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        refusingSocket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        refusingUrl = URI.create("http://127.0.0.1:" + refusingSocket.getLocalPort());
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
+        server.createContext("/", exchange -> {
+            int requestNumber = requestCount.incrementAndGet();
+            byte[] body = exchange.getRequestBody().readAllBytes();
+            switch (exchange.getRequestURI().getPath()) {
+                case "/hang" -> {}
+                case "/close" -> exchange.close();
+                default -> {
+                    boolean overloaded = exchange.getRequestURI().getPath().equals("/busy") && requestNumber < 3;
+                    exchange.getResponseHeaders()
+                            .add("Key", exchange.getRequestHeaders().getFirst("Authorization"));
+                    exchange.sendResponseHeaders(overloaded ? 429 : 200, body.length);
+                    exchange.getResponseBody().write(body);
+                    exchange.close();
+                }
+            }
+        });
+        server.start();
+        url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    @AfterEach
+    void stopServer() throws IOException {
+        client.close();
+        server.stop(0);
+        refusingSocket.close();
+    }
+
+    @Test
+    void matchesResponsesToRequestsAndSkipsRefusingGateway() {
+        RestTarget target = client.openTarget(List.of(refusingUrl, url));
+        var futures = IntStream.range(0, 100)
+                .mapToObj(index -> target.send(RestRequest.create("POST", "/echo", "body " + index)))
+                .toList();
+        for (int index = 0; index < futures.size(); index++) {
+            RestResponse response = futures.get(index).join();
+            assertThat(new String(response.body(), StandardCharsets.UTF_8)).isEqualTo("body " + index);
+            assertThat(response.headers().get("Key")).isEqualTo("Bearer key");
+        }
+        assertThat(requestCount).hasValue(100);
+    }
+
+    @Test
+    void limitsTheRateOfNewConnectionsToAStalledGateway() {
+        RestTarget target = client.openTarget(url);
+        RestRequest request = RestRequest.create("POST", "/hang", "{}").withTimeout(Duration.ofSeconds(1));
+        long startNanos = System.nanoTime();
+        CompletableFuture.allOf(Stream.generate(() -> target.send(request).exceptionally(_ -> null))
+                        .limit(2_000)
+                        .toArray(CompletableFuture[]::new))
+                .join();
+        long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
+        // Each of the two I/O threads opens a burst of at most 33 connections, and then one every 40 ms.
+        assertThat((long) requestCount.get()).isBetween(1L, 2 * (33 + elapsedMillis / 40));
+    }
+
+    @Test
+    void reportsRefusedConnectionAsNotSent() {
+        assertThat(catchFailure(List.of(refusingUrl), "/echo").isOutcomeUnknown())
+                .isFalse();
+    }
+
+    @Test
+    void reportsTimeoutAndClosedConnectionAsUnknownWithoutResending() {
+        assertThat(catchFailure(List.of(url, url), "/close").isOutcomeUnknown()).isTrue();
+        assertThat(catchFailure(List.of(url, url), "/hang").isOutcomeUnknown()).isTrue();
+        assertThat(requestCount).hasValue(2);
+    }
+
+    @Test
+    void retriesAfterOverload() throws IOException {
+        RestRequest request = RestRequest.create("POST", "/busy", "{}");
+        assertThat(client.openTarget(url)
+                        .executeWithRetries(request, Duration.ofSeconds(30))
+                        .status())
+                .isEqualTo(200);
+        assertThat(requestCount).hasValue(3);
+    }
+
+    private RequestFailedException catchFailure(List<URI> gateways, String path) {
+        RestRequest request = RestRequest.create("POST", path, "{}").withTimeout(Duration.ofSeconds(2));
+        return catchThrowableOfType(
+                RequestFailedException.class, () -> client.openTarget(gateways).execute(request));
+    }
+}

@@ -1,0 +1,244 @@
+package dev.tidemark.tools.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.tools.load.DocumentReader.Document;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+class DocumentReaderTest {
+    private static final String CSV =
+            "id,title,price,day\n1,\"desk, oak\",1250.5,2024-01-02\n2,café chair,20,2024-01-31\n";
+    private static final String FIRST = "{\"id\":1,\"title\":\"desk, oak\",\"price\":1250.5,\"day\":\"2024-01-02\"}";
+    private static final String SECOND = "{\"id\":2,\"title\":\"café chair\",\"price\":20,\"day\":\"2024-01-31\"}";
+
+    @TempDir
+    Path directory;
+
+    private final InputOptions options = new InputOptions();
+    private final List<String> messages = new ArrayList<>();
+    private JsonNode mappings;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                CSV,
+                "\uFEFFid;title;price;day\r\n1;desk, oak;1.250,50;02.01.2024\r\n;;;\r\n\r\n2;café chair;20,00;31.01.2024\r\n",
+                "Export,,,\n\nid, title, price, day,\n1, \"desk, oak\",\"$1,250.50\",1/2/2024,\n2,café chair ,$20,1/31/2024",
+                "sep=;\nid;title;price;day\n1;desk, oak;1 250,5 €;2/1/2024\nid;title;price;day\n2;café chair;20;31/1/2024\n",
+                "id\ttitle\tprice\tday\r1\tdesk, oak\t1.2505E3\tJan 2, 2024\r2\tcafé chair\t20.0\t31-JAN-2024\r",
+                "\uFEFF" + FIRST + "\r\n\r\n" + SECOND,
+                " [" + FIRST + ",\n" + SECOND + "]\n"
+            })
+    void readsEveryFormatAsTheSameDocuments(String content) throws IOException {
+        assertThat(readAll(content.getBytes(UTF_8))).containsExactly(FIRST, SECOND);
+        assertThat(mappings.findValuesAsString("type")).containsExactly("long", "text", "keyword", "double", "date");
+    }
+
+    @Test
+    void readsGzipAndReportsTruncation() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(CSV.getBytes(UTF_8));
+        }
+        assertThat(readAll(bytes.toByteArray())).containsExactly(FIRST, SECOND);
+        assertThatThrownBy(() -> readAll(Arrays.copyOf(bytes.toByteArray(), 40)))
+                .hasMessageContaining("truncated");
+    }
+
+    @Test
+    void requiresTheEncodingOfOtherText() throws IOException {
+        assertThatThrownBy(() -> readAll(CSV.getBytes(ISO_8859_1))).hasMessageContaining("--encoding");
+        options.encoding = ISO_8859_1;
+        assertThat(readAll(CSV.getBytes(ISO_8859_1))).containsExactly(FIRST, SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "2024-01-02 13:04 | 2024-01-02T13:04:00Z",
+                "2024-01-02T13:04:05.25+02:00 | 2024-01-02T11:04:05.250Z",
+                "2024-01-02 13:04:05 -0500 | 2024-01-02T18:04:05Z",
+                "1/13/2024 1:04:05 PM | 2024-01-13T13:04:05Z",
+                "2 January 2024 | 2024-01-02",
+                "Fri Sep 21 2018 04:12:06 GMT+0200 (Central European Summer Time) | 2018-09-21T02:12:06Z",
+                "Fri, 21 Sep 2018 04:12:06 GMT | 2018-09-21T04:12:06Z",
+                "Fri Sep 21 04:12:06 +0100 2018 | 2018-09-21T03:12:06Z",
+                "00501 | 00501"
+            })
+    void convertsCell(String cell, String expected) throws IOException {
+        assertThat(readAll(("a;b\nx;" + cell).getBytes(UTF_8)))
+                .containsExactly("{\"a\":\"x\",\"b\":\"" + expected + "\"}");
+    }
+
+    @Test
+    void stopsAtAmbiguousValuesUntilAnOptionDecides() throws IOException {
+        byte[] content = "day;price\n01/02/2024;1.234\n".getBytes(UTF_8);
+        assertThatThrownBy(() -> readAll(content)).hasMessageContainingAll("line 2", "01/02/2024", "--date-order");
+        options.dateOrder = InputOptions.DateOrder.DMY;
+        assertThatThrownBy(() -> readAll(content)).hasMessageContainingAll("line 2", "1.234", "--decimal-separator");
+        options.decimalSeparator = InputOptions.DecimalSeparator.COMMA;
+        assertThat(readAll(content)).containsExactly("{\"day\":\"2024-02-01\",\"price\":1234}");
+    }
+
+    @Test
+    void rejectsBadRowsWithTheirLineNumbers() throws IOException {
+        options.typesByPath.put("price", "long");
+        String csv = "id,text,price\n1,\"two\nlines\",5\n\n2,a,free\n3,a,1,extra\n,a,1\n5,a,N/A\n6,a,2\n7,a,3\n";
+        assertThat(readAll(csv.getBytes(UTF_8)).stream().filter(line -> !line.startsWith("{")))
+                .containsExactly(
+                        "5: field [price]: [free] is not a long in this field's format",
+                        "6: expected 3 columns, got 4",
+                        "7: the id field [id] is empty, or neither a string nor a number");
+        options.typesByPath.clear();
+        assertThat(readAll("{\"a\":1}\n\n{\"a\":\n[]\n{\"a\":1.10}".getBytes(UTF_8)))
+                .map(line -> line.startsWith("{") ? line : line.substring(0, 2))
+                .containsExactly("{\"a\":1}", "3:", "4:", "{\"a\":1.10}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "1,desk,20 | --columns",
+                "a,b,a | two columns are named [a]",
+                "a,b | no records",
+                "'// note\n[{}]' | comment",
+                "[{\"a\":1},{ | line 1: invalid JSON",
+                "{\"items\":[{},{}]} | array of objects in [items]",
+                "{\"index\":{}} | _bulk"
+            })
+    void namesTheCauseOfAnUnusableFile(String content, String expectedMessage) {
+        assertThatThrownBy(() -> readAll(content.getBytes(UTF_8))).hasMessageContainingAll("input", expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"12,305,417 | 12305417", "38,40 | 38.4", "12 305 | 12305", "10.200.113 | 10200113"})
+    void stopsAtANumberThatMayBeAList(String cell, String number) throws IOException {
+        String csv = "a,b\nx,\"" + cell + "\"\ny,7\n";
+        assertThatThrownBy(() -> readAll(csv)).hasMessageContainingAll("line 2", cell, "--type b=keyword");
+        options.typesByPath.put("b", "keyword");
+        assertThat(readAll(csv)).startsWith("{\"a\":\"x\",\"b\":\"" + cell + "\"}");
+        options.typesByPath.put("b", "double");
+        assertThat(readAll(csv)).startsWith("{\"a\":\"x\",\"b\":" + number + "}");
+    }
+
+    @Test
+    void proposesDoubleForIntegersOtherThanIds() throws IOException {
+        assertThat(readAll("{\"price\":20}\n".repeat(10_000)
+                        + "{\"price\":19.99,\"late\":1}\n{\"price\":9007199254740993}"))
+                .endsWith(
+                        "{\"price\":19.99,\"late\":1}",
+                        "10002: field [price]: [9007199254740993] has more digits than the type double holds; map it as long or keyword");
+        assertThat(mappings.findValuesAsString("type")).containsExactly("double");
+        assertThat(messages).anyMatch(message -> message.contains("[late] is not in the mappings"));
+        readAll("seller_id,price,serial\n3,400.0,9007199254740993\n");
+        assertThat(mappings.findValuesAsString("type")).containsExactly("long", "double", "long");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"19.99", "\"19.99\"", "[1,19.99]"})
+    void rejectsAJsonFractionInAnIntegerField(String value) throws IOException {
+        options.typesByPath.put("offer.price", "short");
+        assertThat(readAll("{\"offer\":{\"price\":" + value + "}}"))
+                .containsExactly(
+                        "1: field [offer.price]: [19.99] has a fraction, but the field's type is short; map it as double");
+    }
+
+    @Test
+    void infersTheTypesOfJsonStrings() throws IOException {
+        assertThat(readAll("""
+                {"id":"7","price":"100.00","fee":"$1,250.50","day":"Fri Sep 21 2018 04:12:06 GMT+0000"}
+                {"id":"8","price":"5.125","fee":"","day":"2018-09-21T04:12:06+02:00"}
+                """))
+                .containsExactly(
+                        "{\"id\":\"7\",\"price\":\"100.00\",\"fee\":1250.5,\"day\":\"2018-09-21T04:12:06Z\"}",
+                        "{\"id\":\"8\",\"price\":\"5.125\",\"fee\":null,\"day\":\"2018-09-21T04:12:06+02:00\"}");
+        assertThat(mappings.findValuesAsString("type")).containsExactly("keyword", "double", "double", "date");
+        assertThatThrownBy(() -> readAll("{\"day\":\"21 sept. 2018 04:12 CEST\"}"))
+                .hasMessageContainingAll("line 1", "--date-format", "--type day=keyword");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"二手苹果手机, ''", "ขายโทรศัพท์มือสอง, thai", "ナイキスニーカー, cjk"})
+    void proposesTextForScriptsWithoutSpaces(String title, String analyzer) throws IOException {
+        readAll("id,title\n1," + title);
+        assertThat(mappings.at("/properties/title/type").asString()).isEqualTo("text");
+        assertThat(mappings.at("/properties/title/analyzer").asString("")).isEqualTo(analyzer);
+    }
+
+    @Test
+    void keepsLeadingZerosBesideDecimals() throws IOException {
+        assertThat(readAll("a,code\nx,007\nx,1.50\n"))
+                .containsExactly("{\"a\":\"x\",\"code\":\"007\"}", "{\"a\":\"x\",\"code\":\"1.50\"}");
+    }
+
+    @Test
+    void rejectsARowOfTotals() throws IOException {
+        assertThat(readAll("title,city,price\nTotal,Oslo,5\nTotal,,5\n"))
+                .containsExactly(
+                        "{\"title\":\"Total\",\"city\":\"Oslo\",\"price\":5}",
+                        "3: expected a document, got a row of totals: [Total, , 5]");
+    }
+
+    @Test
+    void readsQuotedAndUnquotedTabSeparatedCells() throws IOException {
+        String tsv = "id\ttitle\n1\t\"Vintage\" lamp\n2\t\"Retro desk\n3\tTV 32\"\n4\t\"a \"\"b\"\"\nc\"\n5\tx\ty\n";
+        assertThat(readAll(tsv))
+                .containsExactly(
+                        "{\"id\":1,\"title\":\"\\\"Vintage\\\" lamp\"}",
+                        "{\"id\":2,\"title\":\"\\\"Retro desk\"}",
+                        "{\"id\":3,\"title\":\"TV 32\\\"\"}",
+                        "{\"id\":4,\"title\":\"a \\\"b\\\"\\nc\"}",
+                        "7: expected 2 columns, got 3");
+    }
+
+    @Test
+    void keepsMixedValuesAsTextAndStopsAtRareExceptions() throws IOException {
+        assertThat(readAll("a,size\nx,38\nx,40\nx,42\nx,44\nx,M\nx,XL\n"))
+                .hasSize(6)
+                .contains("{\"a\":\"x\",\"size\":\"38\"}", "{\"a\":\"x\",\"size\":\"XL\"}");
+        assertThat(messages).anyMatch(message -> message.startsWith("line 6: field [size]"));
+        assertThatThrownBy(() -> readAll("a,price\n" + "x,5\n".repeat(20) + "x,free\n"))
+                .hasMessageContainingAll("line 22", "free", "--type price=double");
+    }
+
+    private List<String> readAll(String content) throws IOException {
+        return readAll(content.getBytes(UTF_8));
+    }
+
+    private List<String> readAll(byte[] content) throws IOException {
+        List<String> lines = new ArrayList<>();
+        Consumer<Row.Rejected> rejections = row -> lines.add(row.lineNumber() + ": " + row.reason());
+        try (InputFile file = new InputFile(Files.write(directory.resolve("input"), content), options, _ -> {})) {
+            mappings = DocumentReader.proposeMappings(file, messages::add);
+            DocumentReader reader = new DocumentReader(file, mappings, messages::add);
+            for (Document document = reader.readDocument(rejections);
+                    document != null;
+                    document = reader.readDocument(rejections)) {
+                lines.add(document.source().toString());
+            }
+        }
+        return lines;
+    }
+}
