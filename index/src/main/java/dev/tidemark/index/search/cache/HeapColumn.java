@@ -23,7 +23,7 @@ public final class HeapColumn implements FieldCopy {
 
     private static final int SAMPLE_COUNT_BITS = 6;
 
-    private static final int MIN_SKETCHED_BITS = 9;
+    
 
     private final byte[] codes;
 
@@ -45,8 +45,7 @@ public final class HeapColumn implements FieldCopy {
 
     private final int sampleShift;
 
-    /** Null for a column that is small or monotonic. */
-    private final @Nullable ColumnSketch sketch;
+    
 
     private HeapColumn(SingleValues values, int maxDoc, long minimum, long maximum, int bitsPerCode)
             throws IOException {
@@ -73,9 +72,7 @@ public final class HeapColumn implements FieldCopy {
         sampleShift = Math.max(0, PackedInts.bitsRequired(maxDoc) - SAMPLE_COUNT_BITS);
         samples = new long[dense && bitsPerCode < Long.SIZE && !(rises && falls) ? (maxDoc >> sampleShift) + 2 : 0];
         Arrays.setAll(samples, i -> readCode((int) Math.min((long) i << sampleShift, maxDoc - 1)));
-        sketch = samples.length == 0 && bitsPerCode >= MIN_SKETCHED_BITS
-                ? new ColumnSketch(maxDoc, this::readCode)
-                : null;
+        
     }
 
     private HeapColumn(MemoryReader.DenseValues values, int maxDoc) {
@@ -89,7 +86,6 @@ public final class HeapColumn implements FieldCopy {
         codeMask = 0;
         samples = new long[0];
         sampleShift = 0;
-        sketch = null;
     }
 
     /** Returns null if the codes would not fit in a long. */
@@ -122,7 +118,7 @@ public final class HeapColumn implements FieldCopy {
 
     @Override
     public long getByteCount() {
-        return codes.length + (long) samples.length * Long.BYTES + (sketch == null ? 0 : sketch.getByteCount());
+        return codes.length + (long) samples.length * Long.BYTES ;
     }
 
     /** Returns whether every document has a value. */
@@ -247,9 +243,9 @@ public final class HeapColumn implements FieldCopy {
     }
 
     /**
-     * Keeps those of the first {@code count} ascending {@code docIds} whose value is in the range; returns how many. It overwrites as many elements of {@code relations} and {@code codeBuffer}.
+     * Keeps those of the first {@code count} ascending {@code docIds} whose value is in the range; returns how many. It overwrites as many elements of {@code buffer}.
      */
-    public int retainRange(int[] docIds, int count, long lowest, long highest, int[] relations, long[] codeBuffer) {
+    public int retainRange(int[] docIds, int count, long lowest, long highest, long[] buffer) {
         if (count == 0 || lowest > maximum || highest < minimum) {
             return 0;
         }
@@ -262,48 +258,15 @@ public final class HeapColumn implements FieldCopy {
             return retainMonotonicRange(docIds, count, lowestCode, highestCode);
         }
         // Each loop that misses the processor's cache does nothing else. Otherwise far fewer misses overlap.
-        if (sketch == null) {
-            for (int i = 0; i < count; i++) {
-                codeBuffer[i] = readCode(docIds[i]);
-            }
-            for (int i = 0; i < count; i++) {
-                relations[i] = testRange(codeBuffer[i], lowestCode, highestCode);
-            }
-        } else {
-            sketch.classifyDocuments(
-                    docIds,
-                    count,
-                    dense && lowest <= minimum ? 0 : lowestCode,
-                    highest >= maximum ? -1 : highestCode,
-                    relations);
-            decideRelations(docIds, count, lowestCode, highestCode, relations, codeBuffer);
+        for (int i = 0; i < count; i++) {
+            buffer[i] = readCode(docIds[i]);
         }
         int retainedCount = 0;
         for (int i = 0; i < count; i++) {
             docIds[retainedCount] = docIds[i];
-            retainedCount += relations[i];
+            retainedCount += testRange(buffer[i], lowestCode, highestCode);
         }
         return retainedCount;
-    }
-
-    private void decideRelations(
-            int[] docIds, int count, long lowestCode, long highestCode, int[] relations, long[] buffer) {
-        int undecidedCount = 0;
-        for (int i = 0; i < count; i++) {
-            buffer[undecidedCount] = docIds[i];
-            undecidedCount += relations[i] / ColumnSketch.UNDECIDED;
-        }
-        for (int i = 0; i < undecidedCount; i++) {
-            buffer[i] = readCode((int) buffer[i]);
-        }
-        for (int i = 0; i < undecidedCount; i++) {
-            buffer[i] = testRange(buffer[i], lowestCode, highestCode);
-        }
-        for (int i = 0, next = 0; i < count; i++) {
-            int undecided = relations[i] / ColumnSketch.UNDECIDED;
-            relations[i] = (relations[i] & ColumnSketch.INSIDE) | (undecided & (int) buffer[next]);
-            next += undecided;
-        }
     }
 
     /** Returns 1 or 0, without a branch: the inverted borrow of an unsigned subtraction. */

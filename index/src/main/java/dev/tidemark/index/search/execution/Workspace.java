@@ -56,12 +56,11 @@ public final class Workspace {
         }
     }
 
-    /** Calls {@link HeapColumn#retainRange} with arrays of this workspace. */
+    /** Calls {@link HeapColumn#retainRange} with an array of this workspace. */
     public int retainRange(HeapColumn column, int[] docIds, int count, long lowest, long highest) {
         int retainedCount =
-                column.retainRange(docIds, count, lowest, highest, ints.acquireElement(), longs.acquireElement());
-        longs.releaseElement();
-        ints.releaseElement();
+                column.retainRange(docIds, count, lowest, highest, longs.acquireElement());
+ longs.releaseElement();
         return retainedCount;
     }
 
