@@ -117,9 +117,9 @@ final class CalendarFormat implements DateFormat.Alternative {
 
     @Override
     public @Nullable Long parseMillis(String text, boolean roundUp, ZoneId defaultZone) {
-        Long utcMillis = strictIso && !roundUp ? parseUtcTimestamp(text) : null;
+        Long utcMillis = strictIso ? parseUtcTimestamp(text) : null;
         if (utcMillis != null) {
-            return utcMillis;
+            return utcMillis + (roundUp && text.length() == UTC_SECONDS_TEMPLATE.length() ? 999 : 0);
         }
         // An unresolved parse reports a mismatch without an exception, which epoch values would pay for each time.
         ParsePosition position = new ParsePosition(0);

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search;
 
+import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.search.sort.HitOrder;
@@ -46,9 +47,10 @@ public final class HitAddresses {
     }
 
     private static boolean hasSeqNo(Segment segment, int docId, long seqNo) {
-        LeafReader reader = segment.data().getReader();
-        return docId < reader.maxDoc()
-                && ShardReadException.readShard(
-                        segment.view().getShard(), () -> new StoredDocuments(reader).readSeqNo(docId) == seqNo);
+        return docId < segment.data().getMaxDoc()
+                && ShardReadException.readShard(segment.view().getShard(), () -> {
+                    HeapColumn column = segment.data().findColumn(StoredDocuments.SEQ_NO_FIELD);
+                    return seqNo == (column == null ? new StoredDocuments(segment.data().getReader()).readSeqNo(docId) : column.readValue(docId, 0));
+                });
     }
 }

@@ -80,12 +80,15 @@ final class NodeSearch {
         deadline.throwIfExpired();
         Workspace.getCurrent().startSearch(deadline::throwIfExpired);
         try {
+            if (request.fetch() != null) {
+                return fetchHits(request.fetch());
+            }
             QueryParser parser = new QueryParser(schema, limits.maxNestingDepth(), request.nowMillis());
             Query query = parser.parseQuery(search.query());
             Query hitQuery =
                     search.postFilter() == null ? query : addFilter(query, parser.parseQuery(search.postFilter()));
             return executeQueries(
-                    parser, query, hitQuery, new SortParser(schema).parseOrder(search.sort(), search.searchAfter()));
+                    parser, query, hitQuery, parseOrder());
         } catch (IllegalArgumentException e) {
             // Lucene rejects some queries only when it rewrites them, such as boosts whose product overflows.
             throw new ApiException(400, "query_shard_exception", "failed to execute query: " + e.getMessage(), e);
@@ -97,12 +100,17 @@ final class NodeSearch {
         }
     }
 
+    private HitOrder parseOrder() {
+        return new SortParser(schema).parseOrder(search.sort(), search.searchAfter());
+    }
+
+    private ShardSearchResponse fetchHits(ShardSearchRequest.Fetch fetch) {
+        HitOrder order = parseOrder();
+        List<byte[]> jsons = renderHits(HitAddresses.resolveHits(fetch, order, segments), order);
+        return new ShardSearchResponse(0, false, Float.NaN, fetch.hitKeys(), jsons, new byte[0], List.of());
+    }
+
     private ShardSearchResponse executeQueries(QueryParser parser, Query query, Query hitQuery, HitOrder order) {
-        ShardSearchRequest.Fetch fetch = request.fetch();
-        if (fetch != null) {
-            List<byte[]> jsons = renderHits(HitAddresses.resolveHits(fetch, order, segments), order);
-            return new ShardSearchResponse(0, false, Float.NaN, fetch.hitKeys(), jsons, new byte[0], List.of());
-        }
         NodeAggregations aggregations =
                 new NodeAggregations(parser, this::getPlanner, limits, fetchBudget, deadline, aggregationCache);
         AggregationPass pass = search.aggregations().isEmpty() ? null : aggregations.createMatchPass(search, query);

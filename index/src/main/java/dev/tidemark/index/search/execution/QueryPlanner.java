@@ -1,5 +1,8 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.search.query.CrossFieldTerms;
+import dev.tidemark.index.search.query.ShardDependentQuery;
+import java.util.Objects;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.query.ColumnQuery;
 import dev.tidemark.index.search.query.FunctionScoreQuery;
@@ -34,8 +37,8 @@ import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles the queries of one search to plans for one shard. It compiles their rewritten form, in which Lucene has merged
- * and reordered clauses, so that sums round as Lucene's do. Not thread-safe.
+ * Compiles the queries of one search to plans for one shard. Where {@link RewriteCheck} requires it, Lucene rewrites them first,
+ * so that sums round as Lucene's do. Not thread-safe.
  */
 public final class QueryPlanner {
     private final LiveSearcher searcher;
@@ -54,7 +57,7 @@ public final class QueryPlanner {
     }
 
     public Plan createPlan(Query query, boolean scored) throws IOException {
-        return compileQuery(searcher.rewrite(query), new Scoring(1, scored));
+        return compileQuery(RewriteCheck.needsRewrite(query) ? searcher.rewrite(query) : query, new Scoring(1, scored));
     }
 
     private Plan compileQuery(Query query, Scoring scoring) throws IOException {
@@ -62,7 +65,9 @@ public final class QueryPlanner {
         float constantScore = scored ? scoring.boost() : 0;
         return switch (query) {
             case TermQuery term ->
-                compileTerms(List.of(term.getTerm()), scoring).getFirst();
+                scored
+                        ? createScoredTerm(term.getTerm(), () -> scoring.boost() * searcher.computeIdf(term.getTerm()))
+                        : new TermPlan(searcher.findTerm(term.getTerm()), null);
             case BoostQuery boosted ->
                 compileQuery(
                         boosted.getQuery(), new Scoring(checkWeight(boosted.getBoost() * scoring.boost()), scored));
@@ -81,6 +86,8 @@ public final class QueryPlanner {
                         column.getCondition(),
                         column.isIndexed() ? createLucenePlan(query, List.of(), Scoring.NONE) : null,
                         constantScore);
+            case MultiTermQuery terms when isTermSet(terms) -> new TermSetPlan(terms, constantScore);
+            case ShardDependentQuery _ -> compileCrossFieldWord(query, scoring);
             case FunctionScoreQuery function -> compileFunctions(function, scoring);
             case SynonymQuery synonyms when hasNoBoosts(synonyms) -> compileSynonyms(synonyms, scoring);
             // An exact phrase occurs no more often than each of its terms.
@@ -109,6 +116,18 @@ public final class QueryPlanner {
                         : new TermSetPlan(terms, constantScore);
             }
         };
+    }
+
+    static boolean isTermSet(MultiTermQuery query) {
+        return query.getRewriteMethod().equals(MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE);
+    }
+
+    /** Only the scores need the expansion, which counts the live documents of each term. */
+    private Plan compileCrossFieldWord(Query query, Scoring scoring) throws IOException {
+        CrossFieldTerms word = Objects.requireNonNull(ShardDependentQuery.findCrossFieldTerms(query));
+        return scoring.needed()
+                ? compileQuery(word.expandQuery(searcher), scoring)
+                : createDisjunction(compileTerms(word.terms(), scoring), 1, false);
     }
 
     private List<Plan> compileQueries(Collection<Query> queries, Scoring scoring) throws IOException {

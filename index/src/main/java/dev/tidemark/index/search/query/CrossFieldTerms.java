@@ -15,7 +15,7 @@ import org.apache.lucene.search.TermQuery;
  * frequencies, so that a word does not rank first in the field where it is unusual. Each step down in a term's own
  * frequency adds one, which favors the field where the word is most common.
  */
-record CrossFieldTerms(List<Term> terms, List<Float> boosts, float tieBreaker)
+public record CrossFieldTerms(List<Term> terms, List<Float> boosts, float tieBreaker)
         implements ShardDependentQuery.Expansion {
     @Override
     public Stream<Query> streamUnexpandedQueries() {

@@ -47,6 +47,11 @@ public final class ShardDependentQuery extends Query {
         return visitor.dependent;
     }
 
+    /** Returns null unless {@code query} is one position of a {@code cross_fields} query. */
+    public static @Nullable CrossFieldTerms findCrossFieldTerms(Query query) {
+        return query instanceof ShardDependentQuery dependent && dependent.expansion instanceof CrossFieldTerms terms ? terms : null;
+    }
+
     Expansion getExpansion() {
         return expansion;
     }
