@@ -164,7 +164,8 @@ public final class CachedPostings implements FieldCopy {
     }
 
     PostingList openList(int keyOffset) {
-        return new PostingList(this, keyOffset + TermKey.countWords((char) readWord(keyOffset)) + HEADER_WORDS);
+        int start = keyOffset + TermKey.countWords((char) readWord(keyOffset)) + HEADER_WORDS;
+        return new PostingList(this, start, readWord(start - 1));
     }
 
     /** Returns 0 if the field lacks the term. */

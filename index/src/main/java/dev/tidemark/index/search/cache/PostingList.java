@@ -33,12 +33,11 @@ public final class PostingList {
     private int knownOffset;
     private int knownDocId;
 
-    PostingList(CachedPostings field, int start) {
+    PostingList(CachedPostings field, int start, int docFreq) {
         this.field = field;
         this.start = start;
         memory = field.memory;
         impactBits = field.impactBits;
-        int docFreq = field.readWord(start - 1);
         end = start + docFreq;
         bitSetOffset = CachedPostings.hasBitSet(docFreq, field.maxDoc) ? end + docFreq / BLOCK_SIZE : 0;
         knownOffset = start;

@@ -14,13 +14,15 @@ public final class ShardTerm {
     private final CachedShard shard;
     private final Term term;
     private final TermLookups fields;
-    private final @Nullable PostingList[] lists;
+    
+/** From {@link TermLookups#findLocations}. For a segment without a copy, {@link #seekTerm} sets the frequency. */
+ private final long[] locations;
 
     /** Filled on demand. */
-    private final @Nullable TermsEnum[] positions;
+    private final @Nullable PostingList[] lists;
 
-    /** The frequency at each of {@code positions}, which an in-memory segment would count again at each call. */
-    private final int[] docFreqs;
+    /** Filled on demand, for the segments without a copy. */
+    private final @Nullable TermsEnum[] positions;
 
     private int liveCount = -1;
 
@@ -30,8 +32,8 @@ public final class ShardTerm {
         fields = shard.findPostings(term.field());
         TermKey[] keys = new TermKey[shard.getSegments().size()];
         Arrays.fill(keys, new TermKey(term.bytes()));
-        lists = fields.findTerms(keys);
-        docFreqs = new int[keys.length];
+        locations = fields.findLocations(keys);
+ lists = new PostingList[keys.length];
         positions = new TermsEnum[keys.length];
     }
 
@@ -41,17 +43,19 @@ public final class ShardTerm {
 
     /** Returns null if {@code segment} lacks the term, or has no copy of the field. */
     public @Nullable PostingList findCachedList(CachedSegment segment) {
-        return lists[segment.getIndex()];
+        int index = segment.getIndex();
+        if (lists[index] == null && locations[index] != 0 && fields.hasField(index)) {
+            lists[index] = fields.openList(index, locations[index]);
+        }
+        return lists[index];
     }
 
     /** Counts deleted documents too. */
     public int getDocFreq(CachedSegment segment) throws IOException {
-        if (fields.hasField(segment.getIndex())) {
-            PostingList list = findCachedList(segment);
-            return list == null ? 0 : list.getDocFreq();
+        if (!fields.hasField(segment.getIndex())) {
+            seekTerm(segment);
         }
-        seekTerm(segment);
-        return docFreqs[segment.getIndex()];
+        return (int) locations[segment.getIndex()];
     }
 
     /** Opens the postings in the reader of {@code segment}, which has the term. */
@@ -105,7 +109,7 @@ public final class ShardTerm {
         TermsEnum position = positions[segment.getIndex()];
         if (position == null) {
             position = Terms.getTerms(segment.getReader(), term.field()).iterator();
-            docFreqs[segment.getIndex()] = position.seekExact(term.bytes()) ? position.docFreq() : 0;
+            locations[segment.getIndex()] = position.seekExact(term.bytes()) ? position.docFreq() : 0;
             positions[segment.getIndex()] = position;
         }
         return position;

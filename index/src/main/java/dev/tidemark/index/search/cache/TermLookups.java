@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.cache;
 
+import java.util.Objects;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * load each link of all chains, whose misses then overlap. Immutable.
  */
 public final class TermLookups {
-    /** Only for those loads. Through its own segment, each would first miss the cache on three more objects. */
+    /** Only for lookups. Through its own segment, each would first miss the cache on three more objects. */
     private static final MemorySegment ALL_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     private static final int CACHE_LINE_BYTES = 64;
@@ -44,51 +45,66 @@ public final class TermLookups {
         return slotCounts[index] > 0;
     }
 
-    /** Looks {@code keys[i]} up in each {@code fields[i]} that is not null. */
-    public @Nullable PostingList[] findTerms(TermKey[] keys) {
-        int[] loaded = new int[fields.length];
-        for (int i = 0; i < loaded.length; i++) {
+    /**
+     * Looks {@code keys[i]} up in each {@code fields[i]} that is not null. A <i>location</i> is the offset of a term's
+     * first posting above its document frequency, or 0 for an absent term.
+     */
+    public long[] findLocations(TermKey[] keys) {
+        long[] locations = new long[fields.length];
+        int[] keyOffsets = new int[fields.length];
+        for (int i = 0; i < keyOffsets.length; i++) {
             if (slotCounts[i] > 0) {
-                int slot = CachedPostings.selectFirstSlot(keys[i].hash, slotCounts[i]);
-                loaded[i] = (int) readLong(addresses[i] + (long) slot * Long.BYTES);
+                keyOffsets[i] = (int) readSlot(i, CachedPostings.selectFirstSlot(keys[i].hash, slotCounts[i]));
             }
         }
-        for (int i = 0; i < loaded.length; i++) {
-            loaded[i] = loaded[i] == 0 ? 0 : findOffsetByHash(i, keys[i].hash);
+        for (int i = 0; i < keyOffsets.length; i++) {
+            keyOffsets[i] = keyOffsets[i] == 0 ? 0 : findOffsetByHash(i, keys[i].hash);
         }
-        int[] sums = new int[fields.length];
-        for (int line = 0; line < LOADED_LINES_PER_TERM; line++) {
-            for (int i = 0; i < loaded.length; i++) {
-                if (loaded[i] != 0) {
-                    sums[i] += (int)
-                            readLong(addresses[i] + (long) loaded[i] * Integer.BYTES + (long) line * CACHE_LINE_BYTES);
-                }
+        for (int i = 0; i < keyOffsets.length; i++) {
+            for (int word = 0; keyOffsets[i] != 0 && word < PADDING_WORDS; word += CACHE_LINE_BYTES / Integer.BYTES) {
+                locations[i] += readWord(i, keyOffsets[i] + word);
             }
         }
-        @Nullable PostingList[] lists = new PostingList[fields.length];
-        for (int i = 0; i < fields.length; i++) {
-            CachedPostings field = fields[i];
-            if (field != null && loaded[i] != 0) {
-                lists[i] = field.findTerm(keys[i]);
+        for (int i = 0; i < keyOffsets.length; i++) {
+            locations[i] = keyOffsets[i] == 0 ? 0 : readLocation(i, keyOffsets[i], keys[i]);
+        }
+        return locations;
+    }
+
+    /** {@code location} is a result of {@link #findLocations} other than 0. */
+    public PostingList openList(int index, long location) {
+        return new PostingList(Objects.requireNonNull(fields[index]), (int) (location >> Integer.SIZE), (int) location);
+    }
+
+    /** The entry at {@code candidateOffset} has the hash of {@code key}, but may be that of another term. */
+    private long readLocation(int index, int candidateOffset, TermKey key) {
+        int keyOffset = candidateOffset;
+        for (int i = 0; i < key.words.length; i++) {
+            if (readWord(index, candidateOffset + i) != key.words[i]) {
+                keyOffset = Objects.requireNonNull(fields[index]).findKeyOffset(key);
+                break;
             }
         }
-        return lists;
+        int start = keyOffset + key.words.length + CachedPostings.HEADER_WORDS;
+        return keyOffset == 0 ? 0 : ((long) start << Integer.SIZE) | readWord(index, start - 1);
     }
 
     /** Returns the offset of the first entry with {@code hash}, or 0. */
     private int findOffsetByHash(int index, int hash) {
         int slotCount = slotCounts[index];
-        for (int slot = CachedPostings.selectFirstSlot(hash, slotCount);
-                ;
-                slot = CachedPostings.selectNextSlot(slot, slotCount)) {
-            long content = readLong(addresses[index] + (long) slot * Long.BYTES);
+        for (int slot = CachedPostings.selectFirstSlot(hash, slotCount); ; slot = CachedPostings.selectNextSlot(slot, slotCount)) {
+            long content = readSlot(index, slot);
             if (content == 0 || (int) (content >> Integer.SIZE) == hash) {
                 return (int) content;
             }
         }
     }
 
-    private static long readLong(long address) {
-        return ALL_MEMORY.get(ValueLayout.JAVA_LONG_UNALIGNED, address);
+    private int readWord(int index, int offset) {
+        return ALL_MEMORY.get(ValueLayout.JAVA_INT_UNALIGNED, addresses[index] + (long) offset * Integer.BYTES);
+    }
+
+    private long readSlot(int index, int slot) {
+        return ALL_MEMORY.get(ValueLayout.JAVA_LONG_UNALIGNED, addresses[index] + (long) slot * Long.BYTES);
     }
 }

@@ -86,7 +86,7 @@ public final class QueryPlanner {
                         column.getCondition(),
                         column.isIndexed() ? createLucenePlan(query, List.of(), Scoring.NONE) : null,
                         constantScore);
-            case MultiTermQuery terms when isTermSet(terms) -> new TermSetPlan(terms, constantScore);
+            case MultiTermQuery terms when isTermSet(terms) -> new TermSetPlan(searcher, terms, constantScore);
             case ShardDependentQuery _ -> compileCrossFieldWord(query, scoring);
             case FunctionScoreQuery function -> compileFunctions(function, scoring);
             case SynonymQuery synonyms when hasNoBoosts(synonyms) -> compileSynonyms(synonyms, scoring);
@@ -99,7 +99,7 @@ public final class QueryPlanner {
             case MultiPhraseQuery phrase -> {
                 List<Plan> positions = new ArrayList<>();
                 for (Term[] terms : phrase.getTermArrays()) {
-                    positions.add(new TermSetPlan(
+                    positions.add(new TermSetPlan(searcher, 
                             new TermInSetQuery(
                                     terms[0].field(),
                                     Stream.of(terms).map(Term::bytes).toList()),
@@ -113,7 +113,7 @@ public final class QueryPlanner {
                 MultiTermQuery terms = unwrapMultiTermQuery(query);
                 yield terms == null
                         ? createLucenePlan(query, List.of(), scoring)
-                        : new TermSetPlan(terms, constantScore);
+                        : new TermSetPlan(searcher, terms, constantScore);
             }
         };
     }

@@ -1,5 +1,8 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.search.cache.LiveSearcher;
+import dev.tidemark.index.search.cache.ShardTerm;
+import org.apache.lucene.index.Term;
 import dev.tidemark.index.search.cache.CachedPostings;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedTermsEnum;
@@ -36,19 +39,25 @@ final class TermSetPlan extends Plan {
     private static final int MAX_SEPARATE_TERM_COUNT = 16;
     private static final int MAX_LOOKUP_COUNT = 4096;
 
+    /** Each term of a list up to this length is looked up in all segments at once; a longer list segment by segment. */
+    private static final int MAX_SHARD_TERM_COUNT = 32;
+
+    private final LiveSearcher searcher;
+
     private final MultiTermQuery query;
 
     /** Empty unless the terms are a list that is short enough to be looked up one by one. */
     private final List<BytesRef> terms = new ArrayList<>();
 
     private final TermKey[] keys;
+ private final List<ShardTerm> shardTerms = new ArrayList<>();
 
     // The terms of the segment that was opened last.
     private @Nullable CachedSegment currentSegment;
     private final List<Supplier<Matcher>> clauses = new ArrayList<>();
 
-    TermSetPlan(MultiTermQuery query, float score) throws IOException {
-        super(score);
+    TermSetPlan(LiveSearcher searcher, MultiTermQuery query, float score) throws IOException { super(score);
+ this.searcher = searcher;
         this.query = query;
         if (query instanceof TermInSetQuery set && set.getTermsCount() <= MAX_LOOKUP_COUNT) {
             BytesRefIterator iterator = set.getBytesRefIterator();
@@ -56,7 +65,7 @@ final class TermSetPlan extends Plan {
                 terms.add(BytesRef.deepCopyOf(term));
             }
         }
-        keys = new TermKey[terms.size()];
+        keys = new TermKey[terms.size() > MAX_SHARD_TERM_COUNT ? terms.size() : 0];
         Arrays.setAll(keys, i -> new TermKey(terms.get(i)));
     }
 
@@ -83,21 +92,47 @@ final class TermSetPlan extends Plan {
         workspace.maybeCheckDeadline();
         clauses.clear();
         DocSetMatcher.Builder rareTerms = new DocSetMatcher.Builder(workspace, segment.getMaxDoc());
-        CachedPostings field = segment.findPostings(query.getField());
-        if (field != null && keys.length > 0) {
-            CachedPostings[] fields = new CachedPostings[keys.length];
-            Arrays.fill(fields, field);
-            for (PostingList postings : new TermLookups(fields).findTerms(keys)) {
-                if (postings != null) {
-                    addCachedTerm(segment, postings, rareTerms);
-                }
-            }
-        } else if (field == null || !tryFindCachedRange(segment, field, rareTerms)) {
-            findLuceneTerms(segment, rareTerms);
+        if (!terms.isEmpty() && keys.length == 0) {
+            findShardTerms(segment, rareTerms);
+        } else {
+            findSegmentTerms(segment, rareTerms);
         }
         Matcher rareMatcher = rareTerms.buildMatcher();
         if (rareMatcher != null) {
             clauses.add(() -> rareMatcher);
+        }
+    }
+
+    private void findShardTerms(CachedSegment segment, DocSetMatcher.Builder rareTerms) throws IOException {
+        while (shardTerms.size() < terms.size()) {
+            shardTerms.add(searcher.findTerm(new Term(query.getField(), terms.get(shardTerms.size()))));
+        }
+        for (ShardTerm term : shardTerms) {
+            int docFreq = term.getDocFreq(segment);
+            PostingList postings = term.findCachedList(segment);
+            if (postings != null) {
+                addCachedTerm(segment, postings, rareTerms);
+            } else if (isSeparate(docFreq, segment)) {
+                clauses.add(() -> new IteratorMatcher(workspace, docFreq, () -> term.openPostings(segment, PostingsEnum.NONE)));
+            } else if (docFreq > 0) {
+                rareTerms.addIterator(term.openPostings(segment, PostingsEnum.NONE));
+            }
+        }
+    }
+
+    private void findSegmentTerms(CachedSegment segment, DocSetMatcher.Builder rareTerms) throws IOException {
+        CachedPostings field = segment.findPostings(query.getField());
+        if (field != null && keys.length > 0) {
+            CachedPostings[] fields = new CachedPostings[keys.length];
+            Arrays.fill(fields, field);
+            TermLookups lookups = new TermLookups(fields);
+            for (long location : lookups.findLocations(keys)) {
+                if (location != 0) {
+                    addCachedTerm(segment, lookups.openList(0, location), rareTerms);
+                }
+            }
+        } else if (field == null || !tryFindCachedRange(segment, field, rareTerms)) {
+            findLuceneTerms(segment, rareTerms);
         }
     }
 
