@@ -45,6 +45,9 @@ public final class HeapColumn implements FieldCopy {
 
     private final int sampleShift;
 
+/** Whether some value exceeds the previous one. */
+ private final boolean rising;
+
     
 
     private HeapColumn(SingleValues values, int maxDoc, long minimum, long maximum, int bitsPerCode)
@@ -69,6 +72,7 @@ public final class HeapColumn implements FieldCopy {
             previous = code;
         }
         dense = valueCount == maxDoc;
+ rising = rises;
         sampleShift = Math.max(0, PackedInts.bitsRequired(maxDoc) - SAMPLE_COUNT_BITS);
         samples = new long[dense && bitsPerCode < Long.SIZE && !(rises && falls) ? (maxDoc >> sampleShift) + 2 : 0];
         Arrays.setAll(samples, i -> readCode((int) Math.min((long) i << sampleShift, maxDoc - 1)));
@@ -86,6 +90,7 @@ public final class HeapColumn implements FieldCopy {
         codeMask = 0;
         samples = new long[0];
         sampleShift = 0;
+ rising = false;
     }
 
     /** Returns null if the codes would not fit in a long. */
@@ -128,8 +133,7 @@ public final class HeapColumn implements FieldCopy {
 
     /** Returns a lower and an upper bound of the values of the documents from {@code start} to before {@code end}. */
     public long[] getBounds(int start, int end) {
-        if (samples.length == 0) {
-            return new long[] {minimum, maximum};
+        if (samples.length == 0 || end - start == maxDoc) { return new long[] {minimum, maximum};
         }
         long first = samples[start >> sampleShift] - 1 + minimum;
         long last = samples[((end - 1) >> sampleShift) + 1] - 1 + minimum;
@@ -165,17 +169,20 @@ public final class HeapColumn implements FieldCopy {
     }
 
     private int findSample(long code) {
-        boolean rising = samples[0] < samples[samples.length - 1];
-        int sample = 0;
-        while (sample < samples.length && (samples[sample] < code) == rising) {
-            sample++;
+        int low = 0;
+        for (int high = samples.length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if ((samples[middle] < code) == rising) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
         }
-        return sample;
+        return low;
     }
 
     /** Returns the doc id that separates the codes below {@code code} from the others, in a monotonic column. */
     private int findEdge(long code) {
-        boolean rising = samples[0] < samples[samples.length - 1];
         int sample = findSample(code);
         if (sample == 0 || sample == samples.length) {
             return sample == 0 ? 0 : maxDoc;

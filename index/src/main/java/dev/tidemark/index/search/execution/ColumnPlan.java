@@ -28,12 +28,18 @@ final class ColumnPlan extends Plan {
     /** Gathering one candidate costs about as much as scanning this many documents of a column. */
     private static final int SCANNED_DOCUMENTS_PER_CANDIDATE = 8;
 
+    /** The factor by which a segment may have a lower share of candidates than another. */
+    private static final int ESTIMATE_MARGIN = 4;
+
     private final ColumnCondition condition;
     private final @Nullable Plan points;
 
     // The candidates of the segment that has needed them last.
     private @Nullable ValueIndex currentIndex;
     private @Nullable Matcher currentCandidates;
+
+    /** The share of candidates in the index that was searched last. */
+    private double candidateRatio;
 
     /** {@code points} has the same matches, and is null if the field is not indexed. */
     ColumnPlan(ColumnCondition condition, @Nullable Plan points, float score) {
@@ -58,12 +64,14 @@ final class ColumnPlan extends Plan {
                 return interval[0] < interval[1] ? new IntervalMatcher(workspace, interval[0], interval[1]) : null;
             }
         }
-        ValueIndex index = leadCost > MIN_COST_FOR_SEARCH
-                ? segment.findValueIndex(condition.fieldName(), condition instanceof GeoArea)
-                : null;
         long maxCandidateCount = Math.min(
                 CANDIDATES_PER_RANDOM_READ * leadCost, (range.end() - range.start()) / SCANNED_DOCUMENTS_PER_CANDIDATE);
-        long candidateCount = segment.getMaxDoc();
+        long estimatedCount = (long) (candidateRatio * segment.getMaxDoc());
+        boolean unselective = column != null && estimatedCount > ESTIMATE_MARGIN * maxCandidateCount;
+        ValueIndex index = leadCost > MIN_COST_FOR_SEARCH && !unselective
+                ? segment.findValueIndex(condition.fieldName(), condition instanceof GeoArea)
+                : null;
+        long candidateCount = unselective ? estimatedCount : segment.getMaxDoc();
         Matcher candidates = null;
         if (index != null) {
             workspace.maybeCheckDeadline();
@@ -72,8 +80,9 @@ final class ColumnPlan extends Plan {
             for (int i = 0; i < slices.length; i += 2) {
                 candidateCount += slices[i + 1] - slices[i];
             }
-            candidates = candidateCount < maxCandidateCount ? gatherCandidates(index, slices) : null;
-        } else if (points != null && leadCost > MIN_COST_FOR_POINTS && (column == null || !segment.isInMemory())) {
+            candidateRatio = (double) candidateCount / segment.getMaxDoc();
+ candidates = candidateCount < maxCandidateCount ? gatherCandidates(index, slices) : null;
+        } else if (points != null && !unselective && leadCost > MIN_COST_FOR_POINTS && (column == null || !segment.isInMemory())) {
             candidates = points.openMatcher(range, leadCost, 0);
             candidateCount = candidates == null ? -1 : candidates.getCost();
         }

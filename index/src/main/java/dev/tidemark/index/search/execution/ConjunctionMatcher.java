@@ -29,37 +29,41 @@ final class ConjunctionMatcher extends Matcher {
 
     /** Returns null if no document can match both. */
     static @Nullable Matcher intersectMatchers(Matcher left, Matcher right) {
-        List<Matcher> clauses = new ArrayList<>(4);
-        int start = 0;
-        int end = Integer.MAX_VALUE;
-        for (Matcher matcher : new Matcher[] {left, right}) {
-            if (matcher instanceof IntervalMatcher interval) {
-                start = Math.max(start, interval.start);
-                end = Math.min(end, interval.end);
-            } else if (matcher instanceof ConjunctionMatcher conjunction) {
-                start = Math.max(start, conjunction.start);
-                end = Math.min(end, conjunction.end);
-                for (Matcher clause : conjunction.clauses) {
-                    insertByCost(clauses, clause);
-                }
-            } else {
-                insertByCost(clauses, matcher);
-            }
-        }
+        int start = Math.max(left.getStart(), right.getStart());
+        int end = Math.min(left.getEnd(), right.getEnd());
         if (start >= end) {
             return null;
         }
-        return clauses.isEmpty()
-                ? new IntervalMatcher(left.workspace, start, end)
-                : new ConjunctionMatcher(clauses.toArray(new Matcher[0]), start, end);
+        Matcher[] clauses = mergeByCost(left.listConjuncts(), right.listConjuncts());
+        return clauses.length == 0 ? new IntervalMatcher(left.workspace, start, end) : new ConjunctionMatcher(clauses, start, end);
     }
 
-    private static void insertByCost(List<Matcher> clauses, Matcher clause) {
-        int index = clauses.size();
-        while (index > 0 && clauses.get(index - 1).getCost() > clause.getCost()) {
-            index--;
+    private static Matcher[] mergeByCost(Matcher[] left, Matcher[] right) {
+        if (left.length == 0 || right.length == 0) {
+            return left.length == 0 ? right : left;
         }
-        clauses.add(index, clause);
+        Matcher[] merged = new Matcher[left.length + right.length];
+        for (int i = 0, leftIndex = 0, rightIndex = 0; i < merged.length; i++) {
+            boolean leftFirst = rightIndex == right.length
+                    || (leftIndex < left.length && left[leftIndex].getCost() <= right[rightIndex].getCost());
+            merged[i] = leftFirst ? left[leftIndex++] : right[rightIndex++];
+        }
+        return merged;
+    }
+
+    @Override
+    Matcher[] listConjuncts() {
+        return clauses;
+    }
+
+    @Override
+    int getStart() {
+        return start;
+    }
+
+    @Override
+    int getEnd() {
+        return end;
     }
 
     @Override

@@ -1,14 +1,39 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.search.cache.CachedSegment;
+import org.jspecify.annotations.Nullable;
+
 /** Consecutive doc ids: all documents, or a range of the field by which the segment is sorted. */
 final class IntervalMatcher extends Matcher {
-    final int start;
-    final int end;
+    private static final Matcher[] NO_CONJUNCTS = {};
+
+ private final int start;
+ private final int end;
 
     IntervalMatcher(Workspace workspace, int start, int end) {
         super(workspace, end - start);
         this.start = start;
         this.end = end;
+    }
+
+    @Override
+    Matcher[] listConjuncts() {
+        return NO_CONJUNCTS;
+    }
+
+    @Override
+    int getStart() {
+        return start;
+    }
+
+    @Override
+    int getEnd() {
+        return end;
+    }
+
+    @Override
+    public @Nullable DocRange findInterval(CachedSegment segment) {
+        return start < end ? new DocRange(segment, start, end) : null;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.execution;
 
+import dev.tidemark.index.search.cache.CachedSegment;
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.index.search.cache.PostingList;
 import java.io.IOException;
 import java.util.Arrays;
@@ -43,6 +45,26 @@ public abstract class Matcher {
      */
     public int readMatches(int from, int to, int[] docIds) throws IOException {
         return retainMatches(docIds, new IntervalMatcher(workspace, from, to).readMatches(from, to, docIds));
+    }
+
+    /** Returns, by ascending cost, matchers whose intersection from {@link #getStart} to {@link #getEnd} is this one. */
+    Matcher[] listConjuncts() {
+        return new Matcher[] {this};
+    }
+
+    /** Returns a doc id before which nothing matches. */
+    int getStart() {
+        return 0;
+    }
+
+    /** Returns a doc id from which nothing matches. */
+    int getEnd() {
+        return Integer.MAX_VALUE;
+    }
+
+    /** Returns the matches in {@code segment} if they are known to be consecutive. */
+    public @Nullable DocRange findInterval(CachedSegment segment) {
+        return null;
     }
 
     /** Returns whether {@link #markMatches} is implemented. */
