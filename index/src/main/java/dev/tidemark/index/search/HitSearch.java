@@ -1,5 +1,8 @@
 package dev.tidemark.index.search;
 
+import dev.tidemark.index.search.cache.PostingList;
+import java.util.Arrays;
+import org.apache.lucene.util.packed.PackedInts;
 import dev.tidemark.index.search.aggregation.AggregationPass;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
@@ -13,6 +16,7 @@ import dev.tidemark.index.search.sort.HitSelector;
 import dev.tidemark.index.search.sort.TopHitsCollector;
 import java.io.IOException;
 import java.util.List;
+import java.util.ArrayList;
 import java.util.function.Function;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.IORunnable;
@@ -44,38 +48,65 @@ final class HitSearch {
         this.planners = planners;
         this.hits = hits;
         plans = new QueryPlans(planners, query, hits.needsScores());
-        selector = hits.createSelector(findConstantScore());
+        List<Segment> firstSegments = new ArrayList<>();
+        for (int i = 0; i < segments.size(); i += segments.get(i).data().getShard().getSegments().size()) {
+            firstSegments.add(segments.get(i));
+        }
+        selector = hits.createSelector(findConstantScore(firstSegments));
+        if (!hits.isCountComplete()) {
+            maybeCompleteCount(firstSegments);
+        }
     }
 
     /** Every match is also passed to {@code aggregations}. */
     void collectHits(@Nullable AggregationPass aggregations) {
-        for (int i = 0; i < segments.size(); i++) {
-            int segmentIndex = i;
-            CachedSegment segment = segments.get(i).data();
-            readSegment(
-                    i,
-                    () -> new SegmentSearch(
-                                    segmentIndex, aggregations == null ? null : aggregations.openSegment(segment))
-                            .searchSegment());
+        for (int segmentIndex : orderSegments()) {
+            CachedSegment segment = segments.get(segmentIndex).data();
+            readSegment(segmentIndex, () -> new SegmentSearch(segmentIndex, aggregations == null ? null : aggregations.openSegment(segment)).searchSegment());
         }
         selector.flushCandidates(this::readSegment);
     }
 
+    /**
+     * Returns the indexes of the segments, those with the best keys first, so that the threshold rises early. Segments whose
+     * best keys are unknown or nearly equal keep their order.
+     */
+    private int[] orderSegments() {
+        long indexMask = PackedInts.maxValue(PackedInts.bitsRequired(segments.size()));
+        long[] ranks = new long[segments.size()];
+        for (int i = 0; i < ranks.length; i++) {
+            Segment segment = segments.get(i);
+            long bestKey = selector.followsIndexSort() ? segment.callRead(() -> selector.findBestKey(segment.data())) : 0;
+            ranks[i] = (~bestKey & ~indexMask) | i;
+        }
+        Arrays.sort(ranks);
+        int[] indexes = new int[ranks.length];
+        for (int i = 0; i < ranks.length; i++) {
+            indexes[i] = (int) (ranks[i] & indexMask);
+        }
+        return indexes;
+    }
+
     /** Each shard rewrites the query for itself, so their plans may differ. */
-    private @Nullable Float findConstantScore() {
+    private @Nullable Float findConstantScore(List<Segment> firstSegments) {
         Float commonScore = null;
-        for (Segment segment : segments) {
-            if (segment.data().getIndex() == 0) {
-                Float score = ShardReadException.readShard(
-                                segment.view().getShard(), () -> plans.getPlan(segment.data()))
-                        .findConstantScore();
-                if (score == null || (commonScore != null && !commonScore.equals(score))) {
-                    return null;
-                }
-                commonScore = score;
+        for (Segment segment : firstSegments) {
+            Float score = segment.callRead(() -> plans.getPlan(segment.data())).findConstantScore();
+            if (score == null || (commonScore != null && !commonScore.equals(score))) {
+                return null;
             }
+            commonScore = score;
         }
         return commonScore;
+    }
+
+    /** The statistics that scoring needs may already show that the matches exceed the limit of the count. */
+    private void maybeCompleteCount(List<Segment> firstSegments) {
+        long minMatchCount = 0;
+        for (Segment segment : firstSegments) {
+            minMatchCount += segment.callRead(() -> plans.getPlan(segment.data()).getMinMatchCount());
+        }
+        hits.addHitCount(hits.completesCount(minMatchCount) ? minMatchCount : 0);
     }
 
     private void readSegment(int segmentIndex, IORunnable read) {
@@ -89,6 +120,7 @@ final class HitSearch {
         private final AggregationPass.@Nullable SegmentCollector aggregations;
         private @Nullable BatchScorer scorer;
         private boolean counted;
+ private int competitiveEnd;
 
         SegmentSearch(int segmentIndex, AggregationPass.@Nullable SegmentCollector aggregations) throws IOException {
             this.segmentIndex = segmentIndex;
@@ -99,9 +131,7 @@ final class HitSearch {
 
         void searchSegment() throws IOException {
             if (!hits.isCountComplete()) {
-                int count = segment.getIndex() == 0 && hits.completesCount(plan.getMinMatchCount())
-                        ? plan.getMinMatchCount()
-                        : plan.countLiveMatches(segment);
+                int count = plan.countLiveMatches(segment);
                 counted = count >= 0;
                 hits.addHitCount(Math.max(0, count));
             }
@@ -125,7 +155,8 @@ final class HitSearch {
 
         private void searchRange(int start, int rangeEnd) throws IOException {
             HitSelector.SegmentSelector candidates = selector.openSegment(segment, segmentIndex);
-            int end = needsEveryMatch() ? rangeEnd : Math.min(rangeEnd, candidates.findCompetitiveEnd());
+            competitiveEnd = candidates.findCompetitiveEnd();
+            int end = needsEveryMatch() ? rangeEnd : Math.min(rangeEnd, competitiveEnd);
             int[] docIds = workspace.ints.acquireElement();
             scorer = null;
             int batchSize = candidates.lacksThreshold() || (candidates.isBestFirst() && !needsEveryMatch())
@@ -135,7 +166,7 @@ final class HitSearch {
             int openedVersion = -1;
             long readCost = 0;
             long nextOpeningCost = 0;
-            for (int from = start; from < end && (needsEveryMatch() || candidates.isCompetitive()); ) {
+            for (int from = start; from < end && (needsEveryMatch() || (from < competitiveEnd && candidates.isCompetitive())); ) {
                 workspace.maybeCheckDeadline();
                 int version = needsEveryMatch() ? -1 : selector.getThresholdVersion();
                 if (matcher == null
@@ -188,15 +219,16 @@ final class HitSearch {
             if (aggregations != null) {
                 aggregations.collectDocuments(docIds, count);
             }
-            if (!candidates.isCompetitive()) {
+            if (!candidates.isCompetitive() || docIds[0] >= competitiveEnd) {
                 return;
             }
+            int competitiveCount = docIds[count - 1] < competitiveEnd ? count : PostingList.findFloorIndex(docIds, count, competitiveEnd - 1) + 1;
             float[] scores = workspace.floats.acquireElement();
             if (selector.needsScores()) {
                 scorer = scorer == null ? plan.openScorer(segment) : scorer;
-                scorer.computeScores(docIds, count, candidates.getMinScore(), scores);
+                scorer.computeScores(docIds, competitiveCount, candidates.getMinScore(), scores);
             }
-            candidates.addMatches(docIds, count, scores, workspace.longs.acquireElement());
+            candidates.addMatches(docIds, competitiveCount, scores, workspace.longs.acquireElement());
             workspace.longs.releaseElement();
             workspace.floats.releaseElement();
             if (selector.isFull()) {

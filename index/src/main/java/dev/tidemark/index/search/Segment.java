@@ -7,6 +7,7 @@ import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.IOSupplier;
 import java.util.function.BiConsumer;
 import org.apache.lucene.util.IORunnable;
 
@@ -33,8 +34,12 @@ record Segment(ShardView view, CachedSegment data) {
     }
 
     /** Runs {@code read}, and attributes its I/O errors to this segment's shard. */
+    <T> T callRead(IOSupplier<T> read) {
+        return ShardReadException.readShard(view.getShard(), read);
+    }
+
     void runRead(IORunnable read) {
-        ShardReadException.readShard(view.getShard(), () -> {
+        callRead(() -> {
             read.run();
             return this;
         });

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.sort;
 
+import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
@@ -78,8 +79,19 @@ public final class HitSelector {
     }
 
     /** Returns whether the best matches of a sorted segment are its first. */
-    private boolean followsIndexSort() {
+    public boolean followsIndexSort() {
         return order.indexOrder || (order.relevanceOrder && constantScore != null);
+    }
+
+    /** Returns an upper bound of the keys of the documents in {@code segment} that have a value. */
+    public long findBestKey(CachedSegment segment) throws IOException {
+        HeapColumn column = capacity > 0 && keyColumn instanceof SortColumn.Numeric key ? segment.findColumn(key.field().getName()) : null;
+        return column == null ? Long.MAX_VALUE : getBestKey(column, segment);
+    }
+
+    private long getBestKey(HeapColumn column, CachedSegment segment) {
+        long[] bounds = column.getBounds(0, segment.getMaxDoc());
+        return Math.max(encodeKey(bounds[0]), encodeKey(bounds[1]));
     }
 
     /** The previous result must not be used after this call. A segment may be opened once for each part. */
@@ -195,9 +207,7 @@ public final class HitSelector {
                 return segment.getMaxDoc();
             }
             if (getValues() instanceof SortColumn.ColumnReader reader) {
-                long[] bounds = reader.column().getBounds(0, segment.getMaxDoc());
-                long bestKey = Math.max(encodeKey(bounds[0]), encodeKey(bounds[1]));
-                return reader.column().isDense() && bestKey < threshold
+                return reader.column().isDense() && getBestKey(reader.column(), segment) < threshold
                         ? 0
                         : reader.column().findEndAfter(encodeKey(threshold));
             }
