@@ -159,7 +159,12 @@ public final class StoredDocuments {
         if (sources == null || sources.docID() > docId) {
             sources = DocValues.getBinary(reader, SOURCE_FIELD);
         }
-        BytesRef value = sources.advanceExact(docId) ? sources.binaryValue() : new BytesRef();
+        return readContent(sources, docId, seqNo);
+    }
+
+    /** Reads from {@code values}, which are this segment's of {@link #SOURCE_FIELD}. */
+    public Content readContent(BinaryDocValues values, int docId, long seqNo) throws IOException {
+        BytesRef value = values.advanceExact(docId) ? values.binaryValue() : new BytesRef();
         ByteBuffer stored = ByteBuffer.wrap(value.bytes, value.offset, value.length);
         int contentLength = value.length - Integer.BYTES;
         if (contentLength < HEADER_BYTES

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search;
 
+import org.apache.lucene.index.BinaryDocValues;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.lucene.BlockChecksums;
 import dev.tidemark.index.search.sort.HitOrder;
@@ -15,7 +16,7 @@ final class HitRenderer implements AutoCloseable {
     private final SearchDefinition.HitFields fields;
     private final HitOrder order;
     private final List<Segment> segments;
-    private final @Nullable StoredDocuments[] documents;
+    private final @Nullable BinaryDocValues[] sources;
     private final JsonOutput output = new JsonOutput();
 
     HitRenderer(String indexName, SearchDefinition.HitFields fields, HitOrder order, List<Segment> segments) {
@@ -23,7 +24,7 @@ final class HitRenderer implements AutoCloseable {
         this.fields = fields;
         this.order = order;
         this.segments = segments;
-        documents = new StoredDocuments[segments.size()];
+        sources = new BinaryDocValues[segments.size()];
     }
 
     byte[] renderHit(Candidate hit, SearchDeadline deadline) {
@@ -57,23 +58,30 @@ final class HitRenderer implements AutoCloseable {
 
     /**
      * The content's own checksum includes the verified {@code seqNo}, so it covers the content's address as well, and
-     * the block checksums would add nothing. After a failure, they identify the file.
+     * the block checksums would add nothing. It also guards the backward seeks, which Lucene supports for dense
+     * values without promising them. After a failure, new values are opened, and the block checksums identify the file.
      */
     private StoredDocuments.Content readContent(Candidate hit, long seqNo) throws IOException {
         Segment segment = segments.get(hit.segmentIndex());
-        StoredDocuments known = documents[hit.segmentIndex()];
-        StoredDocuments reader =
-                known == null ? new StoredDocuments(segment.data().getReader()) : known;
-        documents[hit.segmentIndex()] = reader;
+        BinaryDocValues known = sources[hit.segmentIndex()];
+        BinaryDocValues values = known == null ? segment.data().acquireSources() : known;
+        sources[hit.segmentIndex()] = values;
+        StoredDocuments documents = new StoredDocuments(segment.data().getReader());
         try {
-            return BlockChecksums.readUnverified(() -> reader.readContent(hit.docId(), seqNo));
+            return BlockChecksums.readUnverified(() -> documents.readContent(values, hit.docId(), seqNo));
         } catch (IOException | RuntimeException _) {
-            return new StoredDocuments(segment.data().getReader()).readContent(hit.docId(), seqNo);
+            return documents.readContent(hit.docId(), seqNo);
         }
     }
 
     @Override
     public void close() {
         output.close();
+        for (int i = 0; i < sources.length; i++) {
+            BinaryDocValues values = sources[i];
+            if (values != null) {
+                segments.get(i).data().releaseSources(values);
+            }
+        }
     }
 }

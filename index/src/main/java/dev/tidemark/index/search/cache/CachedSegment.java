@@ -1,5 +1,9 @@
 package dev.tidemark.index.search.cache;
 
+import dev.tidemark.core.mapping.StoredDocuments;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.DocValues;
 import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
 import java.util.Objects;
@@ -26,6 +30,9 @@ public final class CachedSegment {
     private final int maxDoc;
     private final boolean sorted;
     private final SegmentCache.@Nullable SegmentEntries entries;
+
+    /** Opening the sources costs more cache misses than reading one, so the searches of a tick pass them on. */
+    private final AtomicReference<@Nullable BinaryDocValues> idleSources = new AtomicReference<>();
 
     /** Removes documents from a batch. Doc ids ascend within and across calls. */
     public interface BatchFilter {
@@ -101,6 +108,17 @@ public final class CachedSegment {
 
     public @Nullable ValueIndex findValueIndex(String fieldName, boolean geoPoints) throws IOException {
         return (ValueIndex) shard.findCopy(this, fieldName, geoPoints ? CopyKind.GEO_INDEX : CopyKind.NUMBER_INDEX);
+    }
+
+    /** Returns the values of {@link StoredDocuments#SOURCE_FIELD}, at any position. */
+    public BinaryDocValues acquireSources() throws IOException {
+        BinaryDocValues sources = idleSources.getAndSet(null);
+        return sources == null ? DocValues.getBinary(reader, StoredDocuments.SOURCE_FIELD) : sources;
+    }
+
+    /** The caller must no longer use {@code sources} or their last value. */
+    public void releaseSources(BinaryDocValues sources) {
+        idleSources.setRelease(sources);
     }
 
     /** Returns the norm byte that BM25 scores {@code docId} with; {@code norms} is null if the field has none. */
