@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.search.execution.DocRange;
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import org.apache.lucene.search.Query;
@@ -11,6 +13,9 @@ public interface AggregationContext {
 
     /** Returns whether the search's query, or a filter that has been parsed, compares a field with {@code now}. */
     boolean hasRelativeDates();
+
+    /** Returns the matches of {@code query}, deleted ones included, if they are known to be consecutive. */
+    @Nullable DocRange findInterval(Query query, CachedSegment segment) throws IOException;
 
     /** The filter also retains deleted documents that match. */
     CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException;

@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.search.execution.DocRange;
+import java.util.stream.IntStream;
 import dev.tidemark.index.search.aggregation.AggregationCache.Entry;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.query.ShardDependentQuery;
@@ -72,9 +74,10 @@ public final class AggregationPass {
 
     /**
      * Returns the collector for the matches of {@code segment}, which must be finished before the next call. Returns null
-     * if the segment's part has been added from the cache.
-     */
-    public @Nullable SegmentCollector openSegment(CachedSegment segment) throws IOException {
+     * if the segment's part has been added without one.
+ */
+ public @Nullable SegmentCollector openSegment(CachedSegment segment) throws IOException {
+ if (tryCountRuns(segment)) { return null; }
         IndexReader.CacheHelper helper = segment.getReader().getCoreCacheHelper();
         if (search == null || helper == null || segment.getReader().maxDoc() < MIN_CACHED_MATCH_COUNT) {
             return new SegmentCollector(segment, null);
@@ -94,6 +97,18 @@ public final class AggregationPass {
         cache.countHit();
         totals.addResults(Objects.requireNonNull(entry.results()), entry.matchCount());
         return null;
+    }
+
+    private boolean tryCountRuns(CachedSegment segment) throws IOException {
+        if (aggregations.size() != 1 || !(aggregations.getFirst() instanceof DateHistogramAggregation histogram)) {
+            return false;
+        }
+        DocRange range = histogram.children.isEmpty() ? keySources.context.findInterval(query, segment) : null;
+        SegmentResult result = range == null ? null : histogram.countRange(range);
+        if (result != null) {
+            totals.addResults(List.of(result), IntStream.range(0, result.counts().getLength()).mapToLong(result.counts()::getValue).sum());
+        }
+        return result != null;
     }
 
     /** Stores and returns the entry for the tick of {@code segment}, or returns null if the matches must be collected. */

@@ -1,5 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.index.search.execution.DocRange;
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
@@ -85,9 +87,19 @@ final class DateHistogramAggregation extends BucketAggregation {
         return segment -> openSegment(segment, cache);
     }
 
+    /** Returns null unless the buckets of {@code range} can be counted without reading each date. */
+    @Nullable SegmentResult countRange(DocRange range) throws IOException {
+        HeapColumn column = hasHardBounds() ? null : input.openReader(range.segment()).getColumn();
+        return column == null ? null : DateRuns.countLiveDocuments(range, column, rounding);
+    }
+
+    private boolean hasHardBounds() {
+        return hardBounds.min() != Long.MIN_VALUE || hardBounds.max() != Long.MAX_VALUE;
+    }
+
     private KeyReader openSegment(CachedSegment segment, RoundingCache cache) throws IOException {
         ValueReader reader = input.openReader(segment);
-        if (reader.isSingleValued() && hardBounds.min() == Long.MIN_VALUE && hardBounds.max() == Long.MAX_VALUE) {
+        if (reader.isSingleValued() && !hasHardBounds()) {
             HeapColumn column = reader.getColumn();
             return (docIds, count, keys) -> {
                 if (column != null && column.isMonotonic() && tryFillKeys(column, docIds, count, cache, keys)) {

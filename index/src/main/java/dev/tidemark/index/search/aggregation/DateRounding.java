@@ -76,9 +76,13 @@ record DateRounding(int monthCount, long intervalMillis, long originMillis, long
         return text.startsWith("-") ? -millis : millis;
     }
 
+    static boolean canRound(long millis) {
+        return millis >= -MAX_MILLIS && millis <= MAX_MILLIS;
+    }
+
     /** Returns the start of the bucket that contains {@code millis}. */
     long roundDown(long millis) {
-        if (millis < -MAX_MILLIS || millis > MAX_MILLIS) {
+        if (!canRound(millis)) {
             throw ApiException.illegalArgument("[date_histogram] cannot round the date [" + millis + "]");
         }
         return roundInZone(millis - offsetMillis) + offsetMillis;
@@ -86,11 +90,18 @@ record DateRounding(int monthCount, long intervalMillis, long originMillis, long
 
     /** Returns true only if all times from {@code firstMillis} to {@code lastMillis} have the same bucket. */
     boolean isWithinOneBucket(long firstMillis, long lastMillis) {
-        long first = firstMillis - offsetMillis;
-        long last = lastMillis - offsetMillis;
+        
+        return lastMillis < findRunEnd(firstMillis);
+    }
+
+    /** Returns the first time after {@code millis} at which a bucket starts in local time, or the clocks change. */
+    long findRunEnd(long millis) {
+        long first = millis - offsetMillis;
+        long zoneMillis = getZoneMillis(first);
+        // Months differ in length, so this rounds a time inside the next bucket.
+        long localEnd = roundLocalTime(roundLocalTime(first + zoneMillis) + intervalMillis + (monthCount == 0 ? 0 : intervalMillis / 2));
         ZoneOffsetTransition transition = rules.nextTransition(Instant.ofEpochMilli(first));
-        return (transition == null || transition.getInstant().toEpochMilli() > last)
-                && roundInZone(first) == roundInZone(last);
+        return offsetMillis + Math.min(localEnd - zoneMillis, transition == null ? Long.MAX_VALUE : transition.getInstant().toEpochMilli());
     }
 
     DateRounding removeOffset() {
