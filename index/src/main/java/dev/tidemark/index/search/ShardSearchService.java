@@ -1,5 +1,6 @@
 package dev.tidemark.index.search;
 
+import java.util.Arrays;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
@@ -62,6 +63,7 @@ public final class ShardSearchService implements AutoCloseable {
 
     private final SegmentCache cache;
     private final AggregationCache aggregationCache;
+ private final ResponseCache responseCache;
     private final Set<ActiveSearch> activeSearches = ConcurrentHashMap.newKeySet();
     private final Timer executionTimer;
     private final Counter rejectionCounter;
@@ -78,8 +80,8 @@ public final class ShardSearchService implements AutoCloseable {
         this.readQueue = readQueue;
         long cacheBytes = heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO);
         long aggregationCacheBytes = cacheBytes / 8;
-        cache = new SegmentCache(
-                cacheBytes - aggregationCacheBytes,
+        long responseCacheBytes = cacheBytes / 32;
+ cache = new SegmentCache(cacheBytes - aggregationCacheBytes - responseCacheBytes,
                 (long) (computeNativeMemoryBytes() * context.settings().get(SearchSettings.POSTINGS_CACHE_RATIO)),
                 cacheBuilder,
                 context.loop()::getNanoTime);
@@ -91,6 +93,8 @@ public final class ShardSearchService implements AutoCloseable {
         FunctionCounter.builder(
                         "tidemark.search.aggregation.cache.hits", aggregationCache, AggregationCache::getHitCount)
                 .register(context.metrics());
+        responseCache = new ResponseCache(responseCacheBytes);
+        FunctionCounter.builder("tidemark.search.response.cache.hits", responseCache, ResponseCache::getHitCount).register(context.metrics());
         executionTimer = context.metrics().timer("tidemark.search.execution");
         rejectionCounter = context.metrics().counter("tidemark.search.rejected");
     }
@@ -173,11 +177,13 @@ public final class ShardSearchService implements AutoCloseable {
             SearchLimits searchLimits,
             SearchDeadline deadline,
             FetchBudget budget) {
+        long[] readerIds = new long[views.size()];
+        Arrays.setAll(readerIds, i -> Segment.getCachedShard(views.get(i), cache, this::handleBuildFailure).getReaderId());
+        return responseCache.getResponse(request, views.getFirst().getLayout(), readerIds, () -> {
         try (CopyLeases.Lease _ = cache.openLease()) {
             List<Segment> segments = Segment.listSegments(views, cache, this::handleBuildFailure);
-            return new NodeSearch(request, views, segments, searchLimits, deadline, budget, aggregationCache)
-                    .executeSearch();
-        }
+            return new NodeSearch(request, views, segments, searchLimits, deadline, budget, aggregationCache).executeSearch();
+        }});
     }
 
     /** Searches go on reading that field from the files. If those are corrupt, the verification fails the replica. */

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
+import org.apache.lucene.util.RamUsageEstimator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,21 @@ public record PartialAggregate(
                 new long[1],
                 new long[1],
                 children);
+    }
+
+    public static long sumHeapBytes(List<PartialAggregate> partials) {
+        long byteCount = 0;
+        for (PartialAggregate partial : partials) {
+            byteCount += RamUsageEstimator.sizeOf(partial.counts)
+                    + RamUsageEstimator.sizeOf(partial.statistics)
+                    + RamUsageEstimator.sizeOf(partial.bucketOffsets)
+                    + RamUsageEstimator.sizeOf(partial.keys)
+                    + (partial.terms == null ? 0 : RamUsageEstimator.sizeOf(partial.terms.bytes()) + RamUsageEstimator.sizeOf(partial.terms.offsets()))
+                    + RamUsageEstimator.sizeOf(partial.omittedDocCounts)
+                    + RamUsageEstimator.sizeOf(partial.maxOmittedCounts)
+                    + sumHeapBytes(partial.children);
+        }
+        return byteCount;
     }
 
     static PartialAggregate ofMetric(long[] counts, double[] statistics) {

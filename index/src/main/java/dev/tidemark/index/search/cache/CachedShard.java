@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.cache;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,10 @@ public final class CachedShard {
     /** After about this many searches of a field its entries are read again, which tells the cache that they are still in use. */
     private static final int MEAN_FIELD_REUSE_COUNT = 32;
 
-    private final SegmentCache cache;
+    private static final AtomicLong LAST_READER_ID = new AtomicLong();
+
+ private final long readerId = LAST_READER_ID.incrementAndGet();
+ private final SegmentCache cache;
     private final Map<String, FieldPostings> postingsByField = new ConcurrentHashMap<>();
     private final Consumer<Throwable> onFailure;
     private final List<CachedSegment> segments = new ArrayList<>();
@@ -48,6 +52,11 @@ public final class CachedShard {
         for (LeafReaderContext leaf : searcher.getLeafContexts()) {
             segments.add(new CachedSegment(this, segments.size(), leaf, cache.findEntries(indexId, leaf.reader())));
         }
+    }
+
+    /** Returns a number that no shard with other documents has in this process. */
+    public long getReaderId() {
+        return readerId;
     }
 
     public List<CachedSegment> getSegments() {
