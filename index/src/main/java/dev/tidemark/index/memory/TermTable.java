@@ -1,5 +1,6 @@
 package dev.tidemark.index.memory;
 
+import org.apache.lucene.util.BitUtil;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -11,13 +12,21 @@ import org.jspecify.annotations.Nullable;
 final class TermTable {
     static final int ABSENT = -1;
 
+    /** A term up to this length is stored in its slot, so its lookup is one cache miss. */
+    private static final int MAX_INLINE_BYTES = Long.BYTES + 3;
+
+    private static final int LENGTH_SHIFT = 3 * Byte.SIZE;
+
     private final ArrayAllocator allocator;
 
     /** The longest sorted list of term ids that any view has computed. */
     private final AtomicReference<int[]> sharedSortedIds = new AtomicReference<>(new int[0]);
 
-    /** An open-addressing table of term ids plus 1, at most half full. */
-    private int[] slots = new int[16];
+    /**
+     * Open addressing, at most two thirds full, with two longs per slot: a term's {@linkplain #encodeHead head}, and its id plus 1
+     * above its {@linkplain #encodeTail tail}.
+     */
+    private long[] slots = new long[16];
 
     private int[] offsets = new int[1];
     private byte[] bytes = new byte[1];
@@ -40,49 +49,43 @@ final class TermTable {
     }
 
     int findTermId(BytesRef term) {
-        return slots[findSlot(slots, offsets, bytes, termCount, term, hashTerm(term))] - 1;
+        return createView().findTermId(term);
     }
 
     /** Returns the id of {@code term}, which equals the previous term count if the term is new. */
     int addTerm(BytesRef term) {
-        return addTerm(term, hashTerm(term));
+        return addTerm(term, encodeHead(term), encodeTail(term));
     }
 
-    /**
-     * Sets the term ids of {@code batch}. A lookup is three dependent cache misses, so each is first taken for all
-     * tokens in a loop of its own, in which the processor overlaps them.
-     */
+    /** Sets the term ids of {@code batch}. */
     void addTerms(TokenBatch batch) {
-        int[] values = batch.termIds;
         for (int token = 0; token < batch.count; token++) {
-            batch.hashes[token] = hashTerm(batch.getTerm(token));
+            BytesRef term = batch.getTerm(token);
+            batch.heads[token] = encodeHead(term);
+            batch.tails[token] = encodeTail(term);
+        }
+        // This loop has no branch, so the processor overlaps its cache misses.
+        for (int token = 0; token < batch.count; token++) {
+            batch.termIds[token] = (int) slots[computeHomeSlot(slots, batch.heads[token], batch.tails[token]) + 1];
         }
         for (int token = 0; token < batch.count; token++) {
-            values[token] = slots[batch.hashes[token] & (slots.length - 1)];
-        }
-        for (int token = 0; token < batch.count; token++) {
-            values[token] = offsets[values[token]];
-        }
-        for (int token = 0; token < batch.count; token++) {
-            batch.prefetchSum += bytes[Math.max(0, values[token] - 1)];
-        }
-        for (int token = 0; token < batch.count; token++) {
-            values[token] = addTerm(batch.getTerm(token), batch.hashes[token]);
+            batch.termIds[token] = addTerm(batch.getTerm(token), batch.heads[token], batch.tails[token]);
         }
     }
 
-    private int addTerm(BytesRef term, int hash) {
-        int slot = findSlot(slots, offsets, bytes, termCount, term, hash);
-        if (slots[slot] != 0) {
-            return slots[slot] - 1;
+    private int addTerm(BytesRef term, long head, int tail) {
+        int slot = findSlot(slots, offsets, bytes, termCount, term, head, tail);
+        if (slots[slot + 1] != 0) {
+            return decodeTermId(slots[slot + 1]);
         }
         int offset = offsets[termCount];
         offsets = allocator.ensureLength(offsets, termCount + 2);
         bytes = allocator.ensureLength(bytes, offset + term.length);
         System.arraycopy(term.bytes, term.offset, bytes, offset, term.length);
         offsets[++termCount] = offset + term.length;
-        slots[slot] = termCount;
-        if (termCount * 2 > slots.length) {
+        slots[slot] = head;
+        slots[slot + 1] = ((long) termCount << Integer.SIZE) | tail;
+        if (termCount * 3L > slots.length) {
             growSlots();
         }
         return termCount - 1;
@@ -93,49 +96,80 @@ final class TermTable {
     }
 
     private void growSlots() {
-        int[] grown = new int[slots.length * 4];
-        allocator.addBytes((long) (grown.length - slots.length) * Integer.BYTES);
-        View view = createView();
-        BytesRef term = new BytesRef();
-        for (int termId = 0; termId < termCount; termId++) {
-            int slot = hashTerm(view.getTerm(termId, term)) & (grown.length - 1);
-            while (grown[slot] != 0) {
-                slot = (slot + 1) & (grown.length - 1);
+        long[] grown = new long[slots.length * 2];
+        allocator.addBytes((long) slots.length * Long.BYTES);
+        for (int oldSlot = 0; oldSlot < slots.length; oldSlot += 2) {
+            if (slots[oldSlot + 1] != 0) {
+                int slot = computeHomeSlot(grown, slots[oldSlot], (int) slots[oldSlot + 1]);
+                while (grown[slot + 1] != 0) {
+                    slot = (slot + 2) & (grown.length - 1);
+                }
+                grown[slot] = slots[oldSlot];
+                grown[slot + 1] = slots[oldSlot + 1];
             }
-            grown[slot] = termId + 1;
         }
         slots = grown;
     }
 
     /**
-     * Returns the slot of {@code term}, or the first slot that was empty at {@code termCount}. A slot changes once,
-     * from 0 to a value above the term count of every earlier view, so a racing read has the same result either way.
+     * Returns the slot of {@code term}, or the first slot that was empty at {@code termCount}. A slot's id changes once,
+     * from none to at least the term count of every earlier view, so a racing read has the same result either way.
      */
-    private static int findSlot(int[] slots, int[] offsets, byte[] bytes, int termCount, BytesRef term, int hash) {
-        int mask = slots.length - 1;
-        for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
-            int value = slots[slot];
-            if (value == 0
-                    || value > termCount
-                    || Arrays.equals(
-                            bytes,
-                            offsets[value - 1],
-                            offsets[value],
-                            term.bytes,
-                            term.offset,
-                            term.offset + term.length)) {
+    private static int findSlot(long[] slots, int[] offsets, byte[] bytes, int termCount, BytesRef term, long head, int tail) {
+        for (int slot = computeHomeSlot(slots, head, tail); ; slot = (slot + 2) & (slots.length - 1)) {
+            long idAndTail = slots[slot + 1];
+            int termId = decodeTermId(idAndTail);
+            if (Integer.compareUnsigned(termId, termCount) >= 0) {
+                return slot;
+            }
+            if (slots[slot] == head && (int) idAndTail == tail && (term.length <= MAX_INLINE_BYTES
+                    || Arrays.equals(bytes, offsets[termId], offsets[termId + 1], term.bytes, term.offset, term.offset + term.length))) {
                 return slot;
             }
         }
     }
 
-    private static int hashTerm(BytesRef term) {
-        return StringHelper.murmurhash3_x86_32(term, StringHelper.GOOD_FAST_HASH_SEED);
+    private static int decodeTermId(long idAndTail) {
+        return (int) (idAndTail >>> Integer.SIZE) - 1;
+    }
+
+    /** Returns the first eight bytes of an inline term, or the hash of a longer one. */
+    private static long encodeHead(BytesRef term) {
+        return term.length > MAX_INLINE_BYTES
+                ? StringHelper.murmurhash3_x86_32(term, StringHelper.GOOD_FAST_HASH_SEED)
+                : packBytes(term.bytes, term.offset, Math.min(term.length, Long.BYTES));
+    }
+
+    /** Returns the length above the remaining bytes of an inline term. That of a longer term exceeds all those. */
+    private static int encodeTail(BytesRef term) {
+        return term.length > MAX_INLINE_BYTES
+                ? Integer.MAX_VALUE
+                : (term.length << LENGTH_SHIFT) | (int) packBytes(term.bytes, term.offset + Long.BYTES, Math.max(0, term.length - Long.BYTES));
+    }
+
+    /** For a table of two longs per slot. The seed differs between processes, so no input collides by design. */
+    static int computeHomeSlot(long[] table, long head, long tail) {
+        long hash = (head ^ StringHelper.GOOD_FAST_HASH_SEED) * 0x9E3779B97F4A7C15L;
+        hash = (hash ^ hash >>> Integer.SIZE ^ tail) * 0xD6E8FEB86659FD93L;
+        return (int) (hash >>> Integer.SIZE) & (table.length - 2);
+    }
+
+    /** Returns up to eight bytes, little-endian and padded with zeros. */
+    static long packBytes(byte[] text, int offset, int length) {
+        if (offset + Long.BYTES > text.length) {
+            long packed = 0;
+            for (int index = 0; index < length; index++) {
+                packed |= Byte.toUnsignedLong(text[offset + index]) << (index * Byte.SIZE);
+            }
+            return packed;
+        }
+        // A shift by 64 would do nothing, hence two shifts.
+        return (long) BitUtil.VH_LE_LONG.get(text, offset) & ~(-1L << (4 * length) << (4 * length));
     }
 
     /** The terms at one moment. Thread-safe. */
     static final class View {
-        private final int[] slots;
+        private final long[] slots;
         private final int[] offsets;
         private final byte[] bytes;
         private final int termCount;
@@ -143,7 +177,7 @@ final class TermTable {
         private volatile int @Nullable [] sortedIds;
         private volatile int @Nullable [] ordinals;
 
-        private View(int[] slots, int[] offsets, byte[] bytes, int termCount, AtomicReference<int[]> sharedSortedIds) {
+        private View(long[] slots, int[] offsets, byte[] bytes, int termCount, AtomicReference<int[]> sharedSortedIds) {
             this.slots = slots;
             this.offsets = offsets;
             this.bytes = bytes;
@@ -156,8 +190,9 @@ final class TermTable {
         }
 
         int findTermId(BytesRef term) {
-            int value = slots[findSlot(slots, offsets, bytes, termCount, term, hashTerm(term))];
-            return value > termCount ? ABSENT : value - 1;
+            int slot = findSlot(slots, offsets, bytes, termCount, term, encodeHead(term), encodeTail(term));
+            int termId = decodeTermId(slots[slot + 1]);
+            return termId >= termCount ? ABSENT : termId;
         }
 
         /** Points {@code result} at the term, and returns it. */

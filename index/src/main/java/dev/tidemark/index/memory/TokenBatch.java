@@ -8,7 +8,8 @@ final class TokenBatch {
     private static final int CAPACITY = 128;
 
     final int[] positions = new int[CAPACITY];
-    final int[] hashes = new int[CAPACITY];
+    final long[] heads = new long[CAPACITY];
+ final int[] tails = new int[CAPACITY];
     final int[] termIds = new int[CAPACITY];
     int count;
 

@@ -60,13 +60,13 @@ final class Vocabulary {
         for (BytesRef word; count < BATCH_WORD_COUNT && (word = tokenizer.readTerm()) != null; count++) {
             wordOffsets[count] = word.offset;
             wordLengths[count] = word.length;
-            wordHeads[count] = packBytes(text, word.offset, Math.min(word.length, Long.BYTES));
+            wordHeads[count] = TermTable.packBytes(text, word.offset, Math.min(word.length, Long.BYTES));
             wordTails[count] =
-                    packBytes(text, word.offset + Long.BYTES, Math.clamp(word.length - Long.BYTES, 0, Integer.BYTES));
+                    TermTable.packBytes(text, word.offset + Long.BYTES, Math.clamp(word.length - Long.BYTES, 0, Integer.BYTES));
         }
         // This loop has no branch, so the processor overlaps its cache misses.
         for (int word = 0; word < count; word++) {
-            termIds[word] = (int) slots[computeHomeSlot(wordHeads[word], wordTails[word], slots)];
+            termIds[word] = (int) slots[TermTable.computeHomeSlot(slots, wordHeads[word], wordTails[word])];
         }
         for (int word = 0; word < count; word++) {
             int slot = findSlot(wordHeads[word], wordTails[word], slots);
@@ -128,28 +128,12 @@ final class Vocabulary {
 
     /** Returns the index of the word's slot, or of the empty slot that it would take. */
     private static int findSlot(long head, long tail, long[] table) {
-        int slot = computeHomeSlot(head, tail, table);
+        int slot = TermTable.computeHomeSlot(table, head, tail);
         while (((table[slot] ^ head) | ((table[slot + 1] & TAIL_MASK) ^ tail)) != 0 && table[slot] != 0) {
             slot = (slot + 2) & (table.length - 1);
         }
         return slot;
     }
 
-    /** The seed differs between processes, so no input collides by design. */
-    private static int computeHomeSlot(long head, long tail, long[] table) {
-        long hash = (head ^ StringHelper.GOOD_FAST_HASH_SEED) * 0x9E3779B97F4A7C15L;
-        hash = (hash ^ hash >>> Integer.SIZE ^ tail) * 0xD6E8FEB86659FD93L;
-        return (int) (hash >>> Integer.SIZE) & (table.length - 2);
-    }
-
-    /** Returns up to eight bytes, little-endian and padded with zeros. */
-    private static long packBytes(byte[] text, int offset, int length) {
-        if (offset + Long.BYTES > text.length) {
-            byte[] padded = new byte[Long.BYTES];
-            System.arraycopy(text, Math.min(offset, text.length), padded, 0, length);
-            return (long) BitUtil.VH_LE_LONG.get(padded, 0);
-        }
-        // A shift by 64 would do nothing, hence two shifts.
-        return (long) BitUtil.VH_LE_LONG.get(text, offset) & ~(-1L << (4 * length) << (4 * length));
-    }
+    
 }
