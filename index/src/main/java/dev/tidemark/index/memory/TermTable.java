@@ -1,9 +1,9 @@
 package dev.tidemark.index.memory;
 
-import org.apache.lucene.util.BitUtil;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +100,8 @@ final class TermTable {
         allocator.addBytes((long) slots.length * Long.BYTES);
         for (int oldSlot = 0; oldSlot < slots.length; oldSlot += 2) {
             if (slots[oldSlot + 1] != 0) {
-                int slot = computeHomeSlot(grown, slots[oldSlot], (int) slots[oldSlot + 1]);
+                int tail = (int) slots[oldSlot + 1];
+                int slot = computeHomeSlot(grown, slots[oldSlot], tail);
                 while (grown[slot + 1] != 0) {
                     slot = (slot + 2) & (grown.length - 1);
                 }
@@ -115,15 +116,24 @@ final class TermTable {
      * Returns the slot of {@code term}, or the first slot that was empty at {@code termCount}. A slot's id changes once,
      * from none to at least the term count of every earlier view, so a racing read has the same result either way.
      */
-    private static int findSlot(long[] slots, int[] offsets, byte[] bytes, int termCount, BytesRef term, long head, int tail) {
+    private static int findSlot(
+            long[] slots, int[] offsets, byte[] bytes, int termCount, BytesRef term, long head, int tail) {
         for (int slot = computeHomeSlot(slots, head, tail); ; slot = (slot + 2) & (slots.length - 1)) {
             long idAndTail = slots[slot + 1];
             int termId = decodeTermId(idAndTail);
             if (Integer.compareUnsigned(termId, termCount) >= 0) {
                 return slot;
             }
-            if (slots[slot] == head && (int) idAndTail == tail && (term.length <= MAX_INLINE_BYTES
-                    || Arrays.equals(bytes, offsets[termId], offsets[termId + 1], term.bytes, term.offset, term.offset + term.length))) {
+            if (slots[slot] == head
+                    && (int) idAndTail == tail
+                    && (term.length <= MAX_INLINE_BYTES
+                            || Arrays.equals(
+                                    bytes,
+                                    offsets[termId],
+                                    offsets[termId + 1],
+                                    term.bytes,
+                                    term.offset,
+                                    term.offset + term.length))) {
                 return slot;
             }
         }
@@ -144,7 +154,8 @@ final class TermTable {
     private static int encodeTail(BytesRef term) {
         return term.length > MAX_INLINE_BYTES
                 ? Integer.MAX_VALUE
-                : (term.length << LENGTH_SHIFT) | (int) packBytes(term.bytes, term.offset + Long.BYTES, Math.max(0, term.length - Long.BYTES));
+                : (term.length << LENGTH_SHIFT)
+                        | (int) packBytes(term.bytes, term.offset + Long.BYTES, Math.max(0, term.length - Long.BYTES));
     }
 
     /** For a table of two longs per slot. The seed differs between processes, so no input collides by design. */

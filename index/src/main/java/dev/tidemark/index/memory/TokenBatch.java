@@ -9,7 +9,7 @@ final class TokenBatch {
 
     final int[] positions = new int[CAPACITY];
     final long[] heads = new long[CAPACITY];
- final int[] tails = new int[CAPACITY];
+    final int[] tails = new int[CAPACITY];
     final int[] termIds = new int[CAPACITY];
     int count;
 

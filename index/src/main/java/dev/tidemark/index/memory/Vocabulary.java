@@ -6,9 +6,7 @@ import java.io.IOException;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
-import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 
 /**
  * The terms of one field, and a cache from each word of a {@link WordTextField} to its term, so that the analyzer runs
@@ -61,8 +59,8 @@ final class Vocabulary {
             wordOffsets[count] = word.offset;
             wordLengths[count] = word.length;
             wordHeads[count] = TermTable.packBytes(text, word.offset, Math.min(word.length, Long.BYTES));
-            wordTails[count] =
-                    TermTable.packBytes(text, word.offset + Long.BYTES, Math.clamp(word.length - Long.BYTES, 0, Integer.BYTES));
+            wordTails[count] = TermTable.packBytes(
+                    text, word.offset + Long.BYTES, Math.clamp(word.length - Long.BYTES, 0, Integer.BYTES));
         }
         // This loop has no branch, so the processor overlaps its cache misses.
         for (int word = 0; word < count; word++) {
@@ -134,6 +132,4 @@ final class Vocabulary {
         }
         return slot;
     }
-
-    
 }

@@ -1,15 +1,14 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.mapping.StoredDocuments;
+import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
 import dev.tidemark.index.view.ShardViews;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.index.LeafReader;
 
 /**
  * Encodes where hits are, so that a node can fetch them in a later request without keeping any state. An address is a
@@ -50,7 +49,10 @@ public final class HitAddresses {
         return docId < segment.data().getMaxDoc()
                 && ShardReadException.readShard(segment.view().getShard(), () -> {
                     HeapColumn column = segment.data().findColumn(StoredDocuments.SEQ_NO_FIELD);
-                    return seqNo == (column == null ? new StoredDocuments(segment.data().getReader()).readSeqNo(docId) : column.readValue(docId, 0));
+                    return seqNo
+                            == (column == null
+                                    ? new StoredDocuments(segment.data().getReader()).readSeqNo(docId)
+                                    : column.readValue(docId, 0));
                 });
     }
 }

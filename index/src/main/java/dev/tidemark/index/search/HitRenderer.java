@@ -1,12 +1,12 @@
 package dev.tidemark.index.search;
 
-import org.apache.lucene.index.BinaryDocValues;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.index.lucene.BlockChecksums;
 import dev.tidemark.index.search.sort.HitOrder;
 import dev.tidemark.index.search.sort.TopHitsCollector.Candidate;
 import java.io.IOException;
 import java.util.List;
+import org.apache.lucene.index.BinaryDocValues;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 

@@ -1,11 +1,9 @@
 package dev.tidemark.index.search;
 
-import dev.tidemark.index.search.cache.PostingList;
-import java.util.Arrays;
-import org.apache.lucene.util.packed.PackedInts;
 import dev.tidemark.index.search.aggregation.AggregationPass;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
+import dev.tidemark.index.search.cache.PostingList;
 import dev.tidemark.index.search.execution.BatchScorer;
 import dev.tidemark.index.search.execution.DocRange;
 import dev.tidemark.index.search.execution.Matcher;
@@ -15,11 +13,13 @@ import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.search.sort.HitSelector;
 import dev.tidemark.index.search.sort.TopHitsCollector;
 import java.io.IOException;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.packed.PackedInts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,9 @@ final class HitSearch {
         this.hits = hits;
         plans = new QueryPlans(planners, query, hits.needsScores());
         List<Segment> firstSegments = new ArrayList<>();
-        for (int i = 0; i < segments.size(); i += segments.get(i).data().getShard().getSegments().size()) {
+        for (int i = 0;
+                i < segments.size();
+                i += segments.get(i).data().getShard().getSegments().size()) {
             firstSegments.add(segments.get(i));
         }
         selector = hits.createSelector(findConstantScore(firstSegments));
@@ -62,7 +64,11 @@ final class HitSearch {
     void collectHits(@Nullable AggregationPass aggregations) {
         for (int segmentIndex : orderSegments()) {
             CachedSegment segment = segments.get(segmentIndex).data();
-            readSegment(segmentIndex, () -> new SegmentSearch(segmentIndex, aggregations == null ? null : aggregations.openSegment(segment)).searchSegment());
+            readSegment(
+                    segmentIndex,
+                    () -> new SegmentSearch(
+                                    segmentIndex, aggregations == null ? null : aggregations.openSegment(segment))
+                            .searchSegment());
         }
         selector.flushCandidates(this::readSegment);
     }
@@ -76,7 +82,8 @@ final class HitSearch {
         long[] ranks = new long[segments.size()];
         for (int i = 0; i < ranks.length; i++) {
             Segment segment = segments.get(i);
-            long bestKey = selector.followsIndexSort() ? segment.callRead(() -> selector.findBestKey(segment.data())) : 0;
+            long bestKey =
+                    selector.followsIndexSort() ? segment.callRead(() -> selector.findBestKey(segment.data())) : 0;
             ranks[i] = (~bestKey & ~indexMask) | i;
         }
         Arrays.sort(ranks);
@@ -104,7 +111,8 @@ final class HitSearch {
     private void maybeCompleteCount(List<Segment> firstSegments) {
         long minMatchCount = 0;
         for (Segment segment : firstSegments) {
-            minMatchCount += segment.callRead(() -> plans.getPlan(segment.data()).getMinMatchCount());
+            minMatchCount +=
+                    segment.callRead(() -> plans.getPlan(segment.data()).getMinMatchCount());
         }
         hits.addHitCount(hits.completesCount(minMatchCount) ? minMatchCount : 0);
     }
@@ -120,7 +128,7 @@ final class HitSearch {
         private final AggregationPass.@Nullable SegmentCollector aggregations;
         private @Nullable BatchScorer scorer;
         private boolean counted;
- private int competitiveEnd;
+        private int competitiveEnd;
 
         SegmentSearch(int segmentIndex, AggregationPass.@Nullable SegmentCollector aggregations) throws IOException {
             this.segmentIndex = segmentIndex;
@@ -166,7 +174,8 @@ final class HitSearch {
             int openedVersion = -1;
             long readCost = 0;
             long nextOpeningCost = 0;
-            for (int from = start; from < end && (needsEveryMatch() || (from < competitiveEnd && candidates.isCompetitive())); ) {
+            for (int from = start;
+                    from < end && (needsEveryMatch() || (from < competitiveEnd && candidates.isCompetitive())); ) {
                 workspace.maybeCheckDeadline();
                 int version = needsEveryMatch() ? -1 : selector.getThresholdVersion();
                 if (matcher == null
@@ -222,7 +231,9 @@ final class HitSearch {
             if (!candidates.isCompetitive() || docIds[0] >= competitiveEnd) {
                 return;
             }
-            int competitiveCount = docIds[count - 1] < competitiveEnd ? count : PostingList.findFloorIndex(docIds, count, competitiveEnd - 1) + 1;
+            int competitiveCount = docIds[count - 1] < competitiveEnd
+                    ? count
+                    : PostingList.findFloorIndex(docIds, count, competitiveEnd - 1) + 1;
             float[] scores = workspace.floats.acquireElement();
             if (selector.needsScores()) {
                 scorer = scorer == null ? plan.openScorer(segment) : scorer;

@@ -128,7 +128,8 @@ final class NodeAggregations implements AggregationContext {
 
     @Override
     public @Nullable DocRange findInterval(Query query, CachedSegment segment) throws IOException {
-        Matcher matcher = getPlans(query).getPlan(segment).openMatcher(DocRange.ofSegment(segment), segment.getMaxDoc(), 0);
+        Matcher matcher =
+                getPlans(query).getPlan(segment).openMatcher(DocRange.ofSegment(segment), segment.getMaxDoc(), 0);
         return matcher == null ? null : matcher.findInterval(segment);
     }
 

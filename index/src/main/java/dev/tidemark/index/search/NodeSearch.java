@@ -87,8 +87,7 @@ final class NodeSearch {
             Query query = parser.parseQuery(search.query());
             Query hitQuery =
                     search.postFilter() == null ? query : addFilter(query, parser.parseQuery(search.postFilter()));
-            return executeQueries(
-                    parser, query, hitQuery, parseOrder());
+            return executeQueries(parser, query, hitQuery, parseOrder());
         } catch (IllegalArgumentException e) {
             // Lucene rejects some queries only when it rewrites them, such as boosts whose product overflows.
             throw new ApiException(400, "query_shard_exception", "failed to execute query: " + e.getMessage(), e);

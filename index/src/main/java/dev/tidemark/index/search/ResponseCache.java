@@ -1,15 +1,15 @@
 package dev.tidemark.index.search;
 
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.index.search.aggregation.PartialAggregate;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.core.Json;
-import dev.tidemark.core.catalog.Layout;
 import org.apache.lucene.internal.hppc.BitMixer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -32,7 +32,8 @@ final class ResponseCache {
 
     /** It refers to no reader, so it keeps no tick's documents reachable. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Entry(int hash, long[] readerIds, Layout layout, ShardSearchRequest request, ShardSearchResponse response) {
+    private record Entry(
+            int hash, long[] readerIds, Layout layout, ShardSearchRequest request, ShardSearchResponse response) {
         boolean hasRequest(ShardSearchRequest other) {
             return request.exhaustive() == other.exhaustive()
                     && request.indexName().equals(other.indexName())
@@ -53,21 +54,29 @@ final class ResponseCache {
      *
      * @param readerIds the {@link CachedShard#getReaderId} of each shard of {@code request}
      */
-    ShardSearchResponse getResponse(ShardSearchRequest request, Layout layout, long[] readerIds, Supplier<ShardSearchResponse> search) {
+    ShardSearchResponse getResponse(
+            ShardSearchRequest request, Layout layout, long[] readerIds, Supplier<ShardSearchResponse> search) {
         if (request.fetch() != null || request.body().length > maxEntryBytes) {
             return search.get();
         }
-        int hash = BitMixer.mix32(Arrays.hashCode(request.body()) + request.shards().hashCode());
+        int hash = BitMixer.mix32(
+                Arrays.hashCode(request.body()) + request.shards().hashCode());
         int slot = hash & (SLOT_COUNT - 1);
         Entry entry = entries.get(slot);
-        if (entry != null && entry.hash() == hash && Arrays.equals(entry.readerIds(), readerIds) && entry.hasRequest(request) && Objects.equals(entry.layout(), layout)) {
+        if (entry != null
+                && entry.hash() == hash
+                && Arrays.equals(entry.readerIds(), readerIds)
+                && entry.hasRequest(request)
+                && Objects.equals(entry.layout(), layout)) {
             hitCount.increment();
             return entry.response();
         }
         boolean repeated = recentHashes[slot] == hash;
         recentHashes[slot] = hash;
         ShardSearchResponse response = search.get();
-        if (repeated && request.body().length + estimateBytes(response) <= maxEntryBytes && !mayDependOnTime(Json.MAPPER.readTree(request.body()))) {
+        if (repeated
+                && request.body().length + estimateBytes(response) <= maxEntryBytes
+                && !mayDependOnTime(Json.MAPPER.readTree(request.body()))) {
             entries.set(slot, new Entry(hash, readerIds, layout, request, response));
         }
         return response;
@@ -76,7 +85,9 @@ final class ResponseCache {
     private static long estimateBytes(ShardSearchResponse response) {
         long byteCount = PartialAggregate.sumHeapBytes(response.aggregates());
         for (int i = 0; i < response.hitKeys().size(); i++) {
-            byteCount += (long) OVERHEAD_BYTES_PER_HIT + response.hitKeys().get(i).length + response.hitJsons().get(i).length;
+            byteCount += (long) OVERHEAD_BYTES_PER_HIT
+                    + response.hitKeys().get(i).length
+                    + response.hitJsons().get(i).length;
         }
         return byteCount;
     }

@@ -7,9 +7,9 @@ import dev.tidemark.index.search.cache.SegmentCache;
 import dev.tidemark.index.view.ShardView;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.util.IOSupplier;
 import java.util.function.BiConsumer;
 import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOSupplier;
 
 /** One segment of one of the shards that a search reads. */
 record Segment(ShardView view, CachedSegment data) {

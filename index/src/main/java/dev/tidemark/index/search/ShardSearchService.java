@@ -1,6 +1,5 @@
 package dev.tidemark.index.search;
 
-import java.util.Arrays;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
@@ -29,6 +28,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +63,7 @@ public final class ShardSearchService implements AutoCloseable {
 
     private final SegmentCache cache;
     private final AggregationCache aggregationCache;
- private final ResponseCache responseCache;
+    private final ResponseCache responseCache;
     private final Set<ActiveSearch> activeSearches = ConcurrentHashMap.newKeySet();
     private final Timer executionTimer;
     private final Counter rejectionCounter;
@@ -81,7 +81,8 @@ public final class ShardSearchService implements AutoCloseable {
         long cacheBytes = heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO);
         long aggregationCacheBytes = cacheBytes / 8;
         long responseCacheBytes = cacheBytes / 32;
- cache = new SegmentCache(cacheBytes - aggregationCacheBytes - responseCacheBytes,
+        cache = new SegmentCache(
+                cacheBytes - aggregationCacheBytes - responseCacheBytes,
                 (long) (computeNativeMemoryBytes() * context.settings().get(SearchSettings.POSTINGS_CACHE_RATIO)),
                 cacheBuilder,
                 context.loop()::getNanoTime);
@@ -94,7 +95,8 @@ public final class ShardSearchService implements AutoCloseable {
                         "tidemark.search.aggregation.cache.hits", aggregationCache, AggregationCache::getHitCount)
                 .register(context.metrics());
         responseCache = new ResponseCache(responseCacheBytes);
-        FunctionCounter.builder("tidemark.search.response.cache.hits", responseCache, ResponseCache::getHitCount).register(context.metrics());
+        FunctionCounter.builder("tidemark.search.response.cache.hits", responseCache, ResponseCache::getHitCount)
+                .register(context.metrics());
         executionTimer = context.metrics().timer("tidemark.search.execution");
         rejectionCounter = context.metrics().counter("tidemark.search.rejected");
     }
@@ -178,12 +180,17 @@ public final class ShardSearchService implements AutoCloseable {
             SearchDeadline deadline,
             FetchBudget budget) {
         long[] readerIds = new long[views.size()];
-        Arrays.setAll(readerIds, i -> Segment.getCachedShard(views.get(i), cache, this::handleBuildFailure).getReaderId());
+        Arrays.setAll(
+                readerIds,
+                i -> Segment.getCachedShard(views.get(i), cache, this::handleBuildFailure)
+                        .getReaderId());
         return responseCache.getResponse(request, views.getFirst().getLayout(), readerIds, () -> {
-        try (CopyLeases.Lease _ = cache.openLease()) {
-            List<Segment> segments = Segment.listSegments(views, cache, this::handleBuildFailure);
-            return new NodeSearch(request, views, segments, searchLimits, deadline, budget, aggregationCache).executeSearch();
-        }});
+            try (CopyLeases.Lease _ = cache.openLease()) {
+                List<Segment> segments = Segment.listSegments(views, cache, this::handleBuildFailure);
+                return new NodeSearch(request, views, segments, searchLimits, deadline, budget, aggregationCache)
+                        .executeSearch();
+            }
+        });
     }
 
     /** Searches go on reading that field from the files. If those are corrupt, the verification fails the replica. */

@@ -97,6 +97,31 @@ class ExecutorEquivalenceTest {
         views.forEach(ShardView::close);
     }
 
+    /** Without a cached column, the date of each document is read and rounded. */
+    @Test
+    void countsADateHistogramByRunsAsByDocuments() throws IOException {
+        shards.applyWrites(6000);
+        shards.mergeShard(0, 1);
+        shards.applyWrites(1500);
+        List<ShardView> views = shards.openViews();
+        for (String query : List.of("'match_all': {}", "'range': {'created': {'gte': 10333, 'lt': 11777}}")) {
+            for (String parameters : List.of(
+                    "'fixed_interval': '70ms'",
+                    "'fixed_interval': '1s', 'offset': 13",
+                    "'calendar_interval': 'month', 'time_zone': 'Europe/Berlin'")) {
+                String body =
+                        "{'size': 3, 'query': {%s}, 'aggs': {'dates': {'date_histogram': {'field': 'created', %s}}}}"
+                                .formatted(query, parameters);
+                ShardSearchResponse expected = shards.executeSearch(body, views, disabledCache);
+                ShardSearchResponse actual = shards.executeSearch(body, views, largeCache);
+                assertThat(listBuckets(actual)).as(body).isNotEmpty().isEqualTo(listBuckets(expected));
+                assertThat(actual.hitCount()).as(body).isEqualTo(expected.hitCount());
+                assertThat(actual.hitJsons()).as(body).containsExactlyElementsOf(expected.hitJsons());
+            }
+        }
+        views.forEach(ShardView::close);
+    }
+
     private SegmentCache createCache(long maxBytes) {
         return new SegmentCache(maxBytes, maxBytes, Runnable::run, () -> nanoTime);
     }
@@ -136,8 +161,10 @@ class ExecutorEquivalenceTest {
     private static List<String> listBuckets(ShardSearchResponse response) {
         return response.aggregates().stream()
                 .flatMap(aggregate -> IntStream.range(0, aggregate.counts().length)
-                        .mapToObj(i ->
-                                aggregate.terms().getTerm(i) + "=" + aggregate.counts()[i]))
+                        .mapToObj(i -> (aggregate.terms() == null
+                                        ? aggregate.keys()[i]
+                                        : aggregate.terms().getTerm(i)) + "="
+                                + aggregate.counts()[i]))
                 .sorted()
                 .toList();
     }

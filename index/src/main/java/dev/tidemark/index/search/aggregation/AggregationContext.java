@@ -1,10 +1,10 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.index.search.execution.DocRange;
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.DocRange;
 import java.io.IOException;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** What the aggregations of one search need from the index node that executes it. */
@@ -15,7 +15,8 @@ public interface AggregationContext {
     boolean hasRelativeDates();
 
     /** Returns the matches of {@code query}, deleted ones included, if they are known to be consecutive. */
-    @Nullable DocRange findInterval(Query query, CachedSegment segment) throws IOException;
+    @Nullable
+    DocRange findInterval(Query query, CachedSegment segment) throws IOException;
 
     /** The filter also retains deleted documents that match. */
     CachedSegment.BatchFilter openFilter(Query query, CachedSegment segment) throws IOException;

@@ -1,14 +1,14 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.index.search.execution.DocRange;
-import java.util.stream.IntStream;
 import dev.tidemark.index.search.aggregation.AggregationCache.Entry;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.execution.DocRange;
 import dev.tidemark.index.search.query.ShardDependentQuery;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.search.Query;
@@ -75,9 +75,11 @@ public final class AggregationPass {
     /**
      * Returns the collector for the matches of {@code segment}, which must be finished before the next call. Returns null
      * if the segment's part has been added without one.
- */
- public @Nullable SegmentCollector openSegment(CachedSegment segment) throws IOException {
- if (tryCountRuns(segment)) { return null; }
+     */
+    public @Nullable SegmentCollector openSegment(CachedSegment segment) throws IOException {
+        if (tryCountRuns(segment)) {
+            return null;
+        }
         IndexReader.CacheHelper helper = segment.getReader().getCoreCacheHelper();
         if (search == null || helper == null || segment.getReader().maxDoc() < MIN_CACHED_MATCH_COUNT) {
             return new SegmentCollector(segment, null);
@@ -106,7 +108,11 @@ public final class AggregationPass {
         DocRange range = histogram.children.isEmpty() ? keySources.context.findInterval(query, segment) : null;
         SegmentResult result = range == null ? null : histogram.countRange(range);
         if (result != null) {
-            totals.addResults(List.of(result), IntStream.range(0, result.counts().getLength()).mapToLong(result.counts()::getValue).sum());
+            totals.addResults(
+                    List.of(result),
+                    IntStream.range(0, result.counts().getLength())
+                            .mapToLong(result.counts()::getValue)
+                            .sum());
         }
         return result != null;
     }

@@ -1,16 +1,16 @@
 package dev.tidemark.index.search.aggregation;
 
-import dev.tidemark.index.search.execution.DocRange;
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
+import dev.tidemark.index.search.execution.DocRange;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.internal.hppc.LongArrayList;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A {@code date_histogram} aggregation. A bucket's key is its start in milliseconds. */
@@ -88,8 +88,10 @@ final class DateHistogramAggregation extends BucketAggregation {
     }
 
     /** Returns null unless the buckets of {@code range} can be counted without reading each date. */
-    @Nullable SegmentResult countRange(DocRange range) throws IOException {
-        HeapColumn column = hasHardBounds() ? null : input.openReader(range.segment()).getColumn();
+    @Nullable
+    SegmentResult countRange(DocRange range) throws IOException {
+        HeapColumn column =
+                hasHardBounds() ? null : input.openReader(range.segment()).getColumn();
         return column == null ? null : DateRuns.countLiveDocuments(range, column, rounding);
     }
 

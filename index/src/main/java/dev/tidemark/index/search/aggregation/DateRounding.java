@@ -90,7 +90,7 @@ record DateRounding(int monthCount, long intervalMillis, long originMillis, long
 
     /** Returns true only if all times from {@code firstMillis} to {@code lastMillis} have the same bucket. */
     boolean isWithinOneBucket(long firstMillis, long lastMillis) {
-        
+
         return lastMillis < findRunEnd(firstMillis);
     }
 
@@ -99,9 +99,15 @@ record DateRounding(int monthCount, long intervalMillis, long originMillis, long
         long first = millis - offsetMillis;
         long zoneMillis = getZoneMillis(first);
         // Months differ in length, so this rounds a time inside the next bucket.
-        long localEnd = roundLocalTime(roundLocalTime(first + zoneMillis) + intervalMillis + (monthCount == 0 ? 0 : intervalMillis / 2));
+        long localEnd = roundLocalTime(
+                roundLocalTime(first + zoneMillis) + intervalMillis + (monthCount == 0 ? 0 : intervalMillis / 2));
         ZoneOffsetTransition transition = rules.nextTransition(Instant.ofEpochMilli(first));
-        return offsetMillis + Math.min(localEnd - zoneMillis, transition == null ? Long.MAX_VALUE : transition.getInstant().toEpochMilli());
+        return offsetMillis
+                + Math.min(
+                        localEnd - zoneMillis,
+                        transition == null
+                                ? Long.MAX_VALUE
+                                : transition.getInstant().toEpochMilli());
     }
 
     DateRounding removeOffset() {

@@ -1,12 +1,12 @@
 package dev.tidemark.index.search.aggregation;
 
-import org.apache.lucene.internal.hppc.LongArrayList;
 import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.execution.DocRange;
-import java.util.List;
 import java.time.Duration;
-import java.util.stream.LongStream;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -20,18 +20,23 @@ final class DateRuns {
 
     private static final long MILLIS_PER_CLOCK_CHANGE = Duration.ofDays(180).toMillis();
 
-private DateRuns() {}
+    private DateRuns() {}
 
     /** Returns null unless {@code column} has long runs. A key can occur several times in the result. */
     static @Nullable SegmentResult countLiveDocuments(DocRange range, HeapColumn column, DateRounding rounding) {
         long[] bounds = column.getBounds(range.start(), range.end());
-        double runCount = ((double) bounds[1] - bounds[0]) / Math.min(rounding.intervalMillis(), MILLIS_PER_CLOCK_CHANGE) + 1;
-        if (!column.isMonotonic() || !LongStream.of(bounds[0], bounds[1], rounding.intervalMillis(), rounding.offsetMillis()).allMatch(DateRounding::canRound)
+        double runCount =
+                ((double) bounds[1] - bounds[0]) / Math.min(rounding.intervalMillis(), MILLIS_PER_CLOCK_CHANGE) + 1;
+        if (!column.isMonotonic()
+                || !LongStream.of(bounds[0], bounds[1], rounding.intervalMillis(), rounding.offsetMillis())
+                        .allMatch(DateRounding::canRound)
                 || range.end() - range.start() < MIN_MEAN_RUN_LENGTH * runCount) {
             return null;
         }
         long[] liveWords = range.segment().getLiveWords();
-        FixedBitSet liveDocs = liveWords == null ? null : new FixedBitSet(liveWords, range.segment().getMaxDoc());
+        FixedBitSet liveDocs = liveWords == null
+                ? null
+                : new FixedBitSet(liveWords, range.segment().getMaxDoc());
         LongArrayList keys = new LongArrayList();
         LongArrayList counts = new LongArrayList();
         for (long firstMillis = bounds[0]; firstMillis <= bounds[1]; ) {
@@ -46,6 +51,11 @@ private DateRuns() {}
             }
             firstMillis = lastMillis + 1;
         }
-        return new SegmentResult(null, new CompactLongs(keys.buffer, keys.size()), new CompactLongs(counts.buffer, counts.size()), new double[0], List.of());
+        return new SegmentResult(
+                null,
+                new CompactLongs(keys.buffer, keys.size()),
+                new CompactLongs(counts.buffer, counts.size()),
+                new double[0],
+                List.of());
     }
 }

@@ -1,7 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
-import org.apache.lucene.util.RamUsageEstimator;
 import java.util.List;
+import org.apache.lucene.util.RamUsageEstimator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,10 @@ public record PartialAggregate(
                     + RamUsageEstimator.sizeOf(partial.statistics)
                     + RamUsageEstimator.sizeOf(partial.bucketOffsets)
                     + RamUsageEstimator.sizeOf(partial.keys)
-                    + (partial.terms == null ? 0 : RamUsageEstimator.sizeOf(partial.terms.bytes()) + RamUsageEstimator.sizeOf(partial.terms.offsets()))
+                    + (partial.terms == null
+                            ? 0
+                            : RamUsageEstimator.sizeOf(partial.terms.bytes())
+                                    + RamUsageEstimator.sizeOf(partial.terms.offsets()))
                     + RamUsageEstimator.sizeOf(partial.omittedDocCounts)
                     + RamUsageEstimator.sizeOf(partial.maxOmittedCounts)
                     + sumHeapBytes(partial.children);

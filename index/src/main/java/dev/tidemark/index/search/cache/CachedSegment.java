@@ -1,12 +1,12 @@
 package dev.tidemark.index.search.cache;
 
 import dev.tidemark.core.mapping.StoredDocuments;
-import java.util.concurrent.atomic.AtomicReference;
-import org.apache.lucene.index.BinaryDocValues;
-import org.apache.lucene.index.DocValues;
 import dev.tidemark.index.memory.MemoryReader;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;

@@ -1,12 +1,12 @@
 package dev.tidemark.index.search.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
@@ -27,8 +27,8 @@ public final class CachedShard {
 
     private static final AtomicLong LAST_READER_ID = new AtomicLong();
 
- private final long readerId = LAST_READER_ID.incrementAndGet();
- private final SegmentCache cache;
+    private final long readerId = LAST_READER_ID.incrementAndGet();
+    private final SegmentCache cache;
     private final Map<String, FieldPostings> postingsByField = new ConcurrentHashMap<>();
     private final Consumer<Throwable> onFailure;
     private final List<CachedSegment> segments = new ArrayList<>();

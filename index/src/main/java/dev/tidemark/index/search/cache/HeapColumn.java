@@ -23,8 +23,6 @@ public final class HeapColumn implements FieldCopy {
 
     private static final int SAMPLE_COUNT_BITS = 6;
 
-    
-
     private final byte[] codes;
 
     /** The values of an in-memory segment, which are read in place of {@code codes}. */
@@ -45,10 +43,8 @@ public final class HeapColumn implements FieldCopy {
 
     private final int sampleShift;
 
-/** Whether some value exceeds the previous one. */
- private final boolean rising;
-
-    
+    /** Whether some value exceeds the previous one. */
+    private final boolean rising;
 
     private HeapColumn(SingleValues values, int maxDoc, long minimum, long maximum, int bitsPerCode)
             throws IOException {
@@ -72,11 +68,10 @@ public final class HeapColumn implements FieldCopy {
             previous = code;
         }
         dense = valueCount == maxDoc;
- rising = rises;
+        rising = rises;
         sampleShift = Math.max(0, PackedInts.bitsRequired(maxDoc) - SAMPLE_COUNT_BITS);
         samples = new long[dense && bitsPerCode < Long.SIZE && !(rises && falls) ? (maxDoc >> sampleShift) + 2 : 0];
         Arrays.setAll(samples, i -> readCode((int) Math.min((long) i << sampleShift, maxDoc - 1)));
-        
     }
 
     private HeapColumn(MemoryReader.DenseValues values, int maxDoc) {
@@ -90,7 +85,7 @@ public final class HeapColumn implements FieldCopy {
         codeMask = 0;
         samples = new long[0];
         sampleShift = 0;
- rising = false;
+        rising = false;
     }
 
     /** Returns null if the codes would not fit in a long. */
@@ -123,7 +118,7 @@ public final class HeapColumn implements FieldCopy {
 
     @Override
     public long getByteCount() {
-        return codes.length + (long) samples.length * Long.BYTES ;
+        return codes.length + (long) samples.length * Long.BYTES;
     }
 
     /** Returns whether every document has a value. */
@@ -133,7 +128,8 @@ public final class HeapColumn implements FieldCopy {
 
     /** Returns a lower and an upper bound of the values of the documents from {@code start} to before {@code end}. */
     public long[] getBounds(int start, int end) {
-        if (samples.length == 0 || end - start == maxDoc) { return new long[] {minimum, maximum};
+        if (samples.length == 0 || end - start == maxDoc) {
+            return new long[] {minimum, maximum};
         }
         long first = samples[start >> sampleShift] - 1 + minimum;
         long last = samples[((end - 1) >> sampleShift) + 1] - 1 + minimum;

@@ -14,9 +14,9 @@ public final class ShardTerm {
     private final CachedShard shard;
     private final Term term;
     private final TermLookups fields;
-    
-/** From {@link TermLookups#findLocations}. For a segment without a copy, {@link #seekTerm} sets the frequency. */
- private final long[] locations;
+
+    /** From {@link TermLookups#findLocations}. For a segment without a copy, {@link #seekTerm} sets the frequency. */
+    private final long[] locations;
 
     /** Filled on demand. */
     private final @Nullable PostingList[] lists;
@@ -33,7 +33,7 @@ public final class ShardTerm {
         TermKey[] keys = new TermKey[shard.getSegments().size()];
         Arrays.fill(keys, new TermKey(term.bytes()));
         locations = fields.findLocations(keys);
- lists = new PostingList[keys.length];
+        lists = new PostingList[keys.length];
         positions = new TermsEnum[keys.length];
     }
 

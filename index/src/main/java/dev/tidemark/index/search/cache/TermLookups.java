@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.cache;
 
-import java.util.Objects;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +92,9 @@ public final class TermLookups {
     /** Returns the offset of the first entry with {@code hash}, or 0. */
     private int findOffsetByHash(int index, int hash) {
         int slotCount = slotCounts[index];
-        for (int slot = CachedPostings.selectFirstSlot(hash, slotCount); ; slot = CachedPostings.selectNextSlot(slot, slotCount)) {
+        for (int slot = CachedPostings.selectFirstSlot(hash, slotCount);
+                ;
+                slot = CachedPostings.selectNextSlot(slot, slotCount)) {
             long content = readSlot(index, slot);
             if (content == 0 || (int) (content >> Integer.SIZE) == hash) {
                 return (int) content;

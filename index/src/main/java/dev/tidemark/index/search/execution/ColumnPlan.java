@@ -81,8 +81,11 @@ final class ColumnPlan extends Plan {
                 candidateCount += slices[i + 1] - slices[i];
             }
             candidateRatio = (double) candidateCount / segment.getMaxDoc();
- candidates = candidateCount < maxCandidateCount ? gatherCandidates(index, slices) : null;
-        } else if (points != null && !unselective && leadCost > MIN_COST_FOR_POINTS && (column == null || !segment.isInMemory())) {
+            candidates = candidateCount < maxCandidateCount ? gatherCandidates(index, slices) : null;
+        } else if (points != null
+                && !unselective
+                && leadCost > MIN_COST_FOR_POINTS
+                && (column == null || !segment.isInMemory())) {
             candidates = points.openMatcher(range, leadCost, 0);
             candidateCount = candidates == null ? -1 : candidates.getCost();
         }

@@ -1,8 +1,6 @@
 package dev.tidemark.index.search.execution;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Documents that match all clauses. The cheapest clause leads, and the others test its batches. */
@@ -35,7 +33,9 @@ final class ConjunctionMatcher extends Matcher {
             return null;
         }
         Matcher[] clauses = mergeByCost(left.listConjuncts(), right.listConjuncts());
-        return clauses.length == 0 ? new IntervalMatcher(left.workspace, start, end) : new ConjunctionMatcher(clauses, start, end);
+        return clauses.length == 0
+                ? new IntervalMatcher(left.workspace, start, end)
+                : new ConjunctionMatcher(clauses, start, end);
     }
 
     private static Matcher[] mergeByCost(Matcher[] left, Matcher[] right) {

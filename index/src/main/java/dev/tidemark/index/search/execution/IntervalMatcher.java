@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 final class IntervalMatcher extends Matcher {
     private static final Matcher[] NO_CONJUNCTS = {};
 
- private final int start;
- private final int end;
+    private final int start;
+    private final int end;
 
     IntervalMatcher(Workspace workspace, int start, int end) {
         super(workspace, end - start);

@@ -1,10 +1,10 @@
 package dev.tidemark.index.search.execution;
 
 import dev.tidemark.index.search.cache.CachedSegment;
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.index.search.cache.PostingList;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The matches of a clause in one segment, deleted documents included. A matcher either leads, through {@link

@@ -1,15 +1,15 @@
 package dev.tidemark.index.search.execution;
 
-import dev.tidemark.index.search.query.CrossFieldTerms;
-import dev.tidemark.index.search.query.ShardDependentQuery;
-import java.util.Objects;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.query.ColumnQuery;
+import dev.tidemark.index.search.query.CrossFieldTerms;
 import dev.tidemark.index.search.query.FunctionScoreQuery;
+import dev.tidemark.index.search.query.ShardDependentQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
@@ -99,7 +99,8 @@ public final class QueryPlanner {
             case MultiPhraseQuery phrase -> {
                 List<Plan> positions = new ArrayList<>();
                 for (Term[] terms : phrase.getTermArrays()) {
-                    positions.add(new TermSetPlan(searcher, 
+                    positions.add(new TermSetPlan(
+                            searcher,
                             new TermInSetQuery(
                                     terms[0].field(),
                                     Stream.of(terms).map(Term::bytes).toList()),

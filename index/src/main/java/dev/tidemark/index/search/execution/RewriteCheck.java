@@ -46,8 +46,11 @@ final class RewriteCheck {
             case TermQuery _, ColumnQuery _, MatchAllDocsQuery _ -> true;
             case BooleanQuery bool -> areClausesCompilable(bool.clauses(), boostCount);
             case BoostQuery boosted ->
-                boosted.getBoost() > 0 && boostCount < MAX_NESTED_BOOST_COUNT && isCompilable(boosted.getQuery(), boostCount + 1);
-            case DisjunctionMaxQuery best -> best.getTieBreakerMultiplier() < 1 && areCompilable(best.getDisjuncts(), boostCount);
+                boosted.getBoost() > 0
+                        && boostCount < MAX_NESTED_BOOST_COUNT
+                        && isCompilable(boosted.getQuery(), boostCount + 1);
+            case DisjunctionMaxQuery best ->
+                best.getTieBreakerMultiplier() < 1 && areCompilable(best.getDisjuncts(), boostCount);
             case MultiTermQuery terms -> QueryPlanner.isTermSet(terms);
             case ConstantScoreQuery constant -> isCompilable(constant.getQuery(), 0);
             // The expansion boosts each term.

@@ -1,12 +1,11 @@
 package dev.tidemark.index.search.execution;
 
-import dev.tidemark.index.search.cache.LiveSearcher;
-import dev.tidemark.index.search.cache.ShardTerm;
-import org.apache.lucene.index.Term;
 import dev.tidemark.index.search.cache.CachedPostings;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedTermsEnum;
+import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.cache.PostingList;
+import dev.tidemark.index.search.cache.ShardTerm;
 import dev.tidemark.index.search.cache.TermKey;
 import dev.tidemark.index.search.cache.TermLookups;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermState;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
@@ -50,14 +50,15 @@ final class TermSetPlan extends Plan {
     private final List<BytesRef> terms = new ArrayList<>();
 
     private final TermKey[] keys;
- private final List<ShardTerm> shardTerms = new ArrayList<>();
+    private final List<ShardTerm> shardTerms = new ArrayList<>();
 
     // The terms of the segment that was opened last.
     private @Nullable CachedSegment currentSegment;
     private final List<Supplier<Matcher>> clauses = new ArrayList<>();
 
-    TermSetPlan(LiveSearcher searcher, MultiTermQuery query, float score) throws IOException { super(score);
- this.searcher = searcher;
+    TermSetPlan(LiveSearcher searcher, MultiTermQuery query, float score) throws IOException {
+        super(score);
+        this.searcher = searcher;
         this.query = query;
         if (query instanceof TermInSetQuery set && set.getTermsCount() <= MAX_LOOKUP_COUNT) {
             BytesRefIterator iterator = set.getBytesRefIterator();
@@ -113,7 +114,8 @@ final class TermSetPlan extends Plan {
             if (postings != null) {
                 addCachedTerm(segment, postings, rareTerms);
             } else if (isSeparate(docFreq, segment)) {
-                clauses.add(() -> new IteratorMatcher(workspace, docFreq, () -> term.openPostings(segment, PostingsEnum.NONE)));
+                clauses.add(() ->
+                        new IteratorMatcher(workspace, docFreq, () -> term.openPostings(segment, PostingsEnum.NONE)));
             } else if (docFreq > 0) {
                 rareTerms.addIterator(term.openPostings(segment, PostingsEnum.NONE));
             }

@@ -58,9 +58,8 @@ public final class Workspace {
 
     /** Calls {@link HeapColumn#retainRange} with an array of this workspace. */
     public int retainRange(HeapColumn column, int[] docIds, int count, long lowest, long highest) {
-        int retainedCount =
-                column.retainRange(docIds, count, lowest, highest, longs.acquireElement());
- longs.releaseElement();
+        int retainedCount = column.retainRange(docIds, count, lowest, highest, longs.acquireElement());
+        longs.releaseElement();
         return retainedCount;
     }
 

@@ -49,7 +49,9 @@ public final class ShardDependentQuery extends Query {
 
     /** Returns null unless {@code query} is one position of a {@code cross_fields} query. */
     public static @Nullable CrossFieldTerms findCrossFieldTerms(Query query) {
-        return query instanceof ShardDependentQuery dependent && dependent.expansion instanceof CrossFieldTerms terms ? terms : null;
+        return query instanceof ShardDependentQuery dependent && dependent.expansion instanceof CrossFieldTerms terms
+                ? terms
+                : null;
     }
 
     Expansion getExpansion() {

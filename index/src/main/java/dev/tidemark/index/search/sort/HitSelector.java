@@ -1,8 +1,8 @@
 package dev.tidemark.index.search.sort;
 
-import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
+import dev.tidemark.index.search.cache.HeapColumn;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,7 +85,9 @@ public final class HitSelector {
 
     /** Returns an upper bound of the keys of the documents in {@code segment} that have a value. */
     public long findBestKey(CachedSegment segment) throws IOException {
-        HeapColumn column = capacity > 0 && keyColumn instanceof SortColumn.Numeric key ? segment.findColumn(key.field().getName()) : null;
+        HeapColumn column = capacity > 0 && keyColumn instanceof SortColumn.Numeric key
+                ? segment.findColumn(key.field().getName())
+                : null;
         return column == null ? Long.MAX_VALUE : getBestKey(column, segment);
     }
 

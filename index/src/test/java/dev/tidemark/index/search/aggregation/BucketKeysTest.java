@@ -57,7 +57,9 @@ class BucketKeysTest {
 
                     assertThat(cache.roundDown(millis))
                             .as("%s, %s, %d", zone, interval, millis)
-                            .isEqualTo(rounding.roundDown(millis));
+                            .isEqualTo(rounding.roundDown(millis))
+                            .isEqualTo(rounding.roundDown(rounding.findRunEnd(millis) - 1));
+                    assertThat(rounding.findRunEnd(millis)).isGreaterThan(millis);
                 }
             }
         }

@@ -1,0 +1,81 @@
+package dev.tidemark.index.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.Layouts;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ResponseCacheTest {
+    private static final String BODY = "{'query': {'term': {'brand': 'Aa'}}}";
+
+    private final ResponseCache cache = new ResponseCache(4 << 20);
+    private Layout layout = RandomShards.LAYOUT;
+    private int hitByteCount = 100;
+
+    private static ShardSearchRequest createRequest(String indexName, String body, boolean exhaustive) {
+        return new ShardSearchRequest(
+                0, 0, indexName, List.of(), body.replace('\'', '"').getBytes(UTF_8), 0, exhaustive);
+    }
+
+    private ShardSearchResponse getResponse(ShardSearchRequest request, long... readerIds) {
+        return cache.getResponse(
+                request,
+                layout,
+                readerIds,
+                () -> new ShardSearchResponse(
+                        1, true, 1, List.of(new byte[8]), List.of(new byte[hitByteCount]), new byte[0], List.of()));
+    }
+
+    /** A response is stored at its search's second execution. */
+    private ShardSearchResponse repeatSearch(String body) {
+        getResponse(createRequest("items", body, false), 1, 2);
+        getResponse(createRequest("items", body, false), 1, 2);
+        return getResponse(createRequest("items", body, false), 1, 2);
+    }
+
+    @Test
+    void reusesAResponseOnlyForAnEqualRequestOnTheSameReaders() {
+        ShardSearchRequest request = createRequest("items", BODY, false);
+        assertThat(repeatSearch(BODY)).isSameAs(getResponse(request, 1, 2));
+        assertThat(repeatSearch(BODY)).isNotSameAs(getResponse(request, 1, 3));
+        assertThat(repeatSearch(BODY)).isNotSameAs(getResponse(request, 1));
+        assertThat(repeatSearch(BODY)).isNotSameAs(getResponse(createRequest("other", BODY, false), 1, 2));
+        assertThat(repeatSearch(BODY)).isNotSameAs(getResponse(createRequest("items", BODY, true), 1, 2));
+        // The two bodies have the same hash.
+        assertThat(repeatSearch(BODY))
+                .isNotSameAs(getResponse(createRequest("items", BODY.replace("Aa", "BB"), false), 1, 2));
+        assertThat(repeatSearch(BODY))
+                .isNotSameAs(
+                        getResponse(request.withFetch(new ShardSearchRequest.Fetch(List.of(), new byte[0])), 1, 2));
+        ShardSearchResponse response = repeatSearch(BODY);
+        layout = Layouts.parseLayout(Json.MAPPER.createObjectNode(), null, Settings.DEFAULTS);
+        assertThat(getResponse(request, 1, 2)).isNotSameAs(response);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'query': {'range': {'created': {'gte': 'now-1d'}}}}",
+                "{'aggs': {'a': {'date_range': {'field': 'created', 'ranges': [{'to': '\\u006eow'}]}}}}",
+                "{'query': {'function_score': {'random_score': {}}}}",
+                "{'query': {'function_score': {'functions': [{'exp': {'created': {'scale': '1d'}}}]}}}"
+            })
+    void storesNoResponseThatDependsOnTheTime(String body) {
+        repeatSearch(body);
+        assertThat(cache.getHitCount()).isZero();
+    }
+
+    @Test
+    void storesNoResponseAboveItsShareOfTheLimit() {
+        hitByteCount = 4 << 10;
+        repeatSearch(BODY);
+        assertThat(cache.getHitCount()).isZero();
+    }
+}
