@@ -48,12 +48,7 @@ final class HitSearch {
         this.planners = planners;
         this.hits = hits;
         plans = new QueryPlans(planners, query, hits.needsScores());
-        List<Segment> firstSegments = new ArrayList<>();
-        for (int i = 0;
-                i < segments.size();
-                i += segments.get(i).data().getShard().getSegments().size()) {
-            firstSegments.add(segments.get(i));
-        }
+        List<Segment> firstSegments = Segment.listFirstSegments(segments);
         selector = hits.createSelector(findConstantScore(firstSegments));
         if (!hits.isCountComplete()) {
             maybeCompleteCount(firstSegments);

@@ -36,7 +36,7 @@ final class ResponseCache {
             int hash, long[] readerIds, Layout layout, ShardSearchRequest request, ShardSearchResponse response) {
         boolean hasRequest(ShardSearchRequest other) {
             return request.exhaustive() == other.exhaustive()
-                    && request.indexName().equals(other.indexName())
+                    && request.shards().equals(other.shards()) && request.indexName().equals(other.indexName())
                     && Arrays.equals(request.body(), other.body());
         }
     }
@@ -52,7 +52,7 @@ final class ResponseCache {
     /**
      * Returns the result of {@code search}, or that of an equal request on the same readers.
      *
-     * @param readerIds the {@link CachedShard#getReaderId} of each shard of {@code request}
+     * @param readerIds the {@link CachedShard#getReaderId} of each shard of {@code request} that has documents
      */
     ShardSearchResponse getResponse(
             ShardSearchRequest request, Layout layout, long[] readerIds, Supplier<ShardSearchResponse> search) {

@@ -27,6 +27,15 @@ record Segment(ShardView view, CachedSegment data) {
         return segments;
     }
 
+    /** Returns one of {@code segments} for each shard that is not empty. */
+    static List<Segment> listFirstSegments(List<Segment> segments) {
+        List<Segment> firstSegments = new ArrayList<>();
+        for (int i = 0; i < segments.size(); i += segments.get(i).data.getShard().getSegments().size()) {
+            firstSegments.add(segments.get(i));
+        }
+        return firstSegments;
+    }
+
     static CachedShard getCachedShard(ShardView view, SegmentCache cache, BiConsumer<ShardId, Throwable> onFailure) {
         ShardId shard = view.getShard();
         return view.getCachedShard(() -> new CachedShard(

@@ -179,18 +179,14 @@ public final class ShardSearchService implements AutoCloseable {
             SearchLimits searchLimits,
             SearchDeadline deadline,
             FetchBudget budget) {
-        long[] readerIds = new long[views.size()];
-        Arrays.setAll(
-                readerIds,
-                i -> Segment.getCachedShard(views.get(i), cache, this::handleBuildFailure)
-                        .getReaderId());
+        List<Segment> segments = Segment.listSegments(views, cache, this::handleBuildFailure);
+        List<Segment> firstSegments = Segment.listFirstSegments(segments);
+        long[] readerIds = new long[firstSegments.size()];
+        Arrays.setAll(readerIds, i -> firstSegments.get(i).data().getShard().getReaderId());
         return responseCache.getResponse(request, views.getFirst().getLayout(), readerIds, () -> {
-            try (CopyLeases.Lease _ = cache.openLease()) {
-                List<Segment> segments = Segment.listSegments(views, cache, this::handleBuildFailure);
-                return new NodeSearch(request, views, segments, searchLimits, deadline, budget, aggregationCache)
-                        .executeSearch();
-            }
-        });
+        try (CopyLeases.Lease _ = cache.openLease()) {
+            return new NodeSearch(request, views, segments, searchLimits, deadline, budget, aggregationCache).executeSearch();
+        }});
     }
 
     /** Searches go on reading that field from the files. If those are corrupt, the verification fails the replica. */
