@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Yields the terms of the standard analyzer for ASCII text, without its scanner, filters and conversions. It implements
  * the word boundary rules WB5 to WB13b of Unicode Standard Annex 29, and AsciiTokenizerTest compares it with Lucene.
  */
-final class AsciiTokenizer {
+public final class AsciiTokenizer {
     /** Text with more characters between two spaces is left to Lucene, which splits a token at 255. */
     private static final int MAX_WORD_LENGTH = 250;
 
@@ -47,7 +47,7 @@ final class AsciiTokenizer {
     }
 
     /** Returns null if {@code text} is not ASCII or has a very long word. */
-    static @Nullable AsciiTokenizer tryCreate(String text) {
+    public static @Nullable AsciiTokenizer tryCreate(String text) {
         for (int start = 0; text.length() - start > MAX_WORD_LENGTH; ) {
             int spaceIndex = text.lastIndexOf(' ', start + MAX_WORD_LENGTH);
             if (spaceIndex < start) {
@@ -87,8 +87,7 @@ final class AsciiTokenizer {
     }
 
     /** Returns a reference that the next call overwrites, or null after the last term. */
-    @Nullable
-    BytesRef readTerm() {
+    public @Nullable BytesRef readTerm() {
         for (int index = nextIndex; index < text.length; index++) {
             int start = index;
             int termClasses = 0;

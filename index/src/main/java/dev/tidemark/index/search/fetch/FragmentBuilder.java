@@ -1,5 +1,8 @@
 package dev.tidemark.index.search.fetch;
 
+import dev.tidemark.core.mapping.StandardTextField;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.BytesRef;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.KeywordMapping;
@@ -10,6 +13,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.StringJoiner;
+import dev.tidemark.index.memory.AsciiTokenizer;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.FilterLeafReader;
@@ -35,6 +40,9 @@ final class FragmentBuilder {
     private final HighlightOptions options;
     private final boolean wholeValues;
     private final FieldOffsetStrategy matchFinder;
+
+    /** In ascending order. Null if the query also has phrases or patterns. */
+    private final BytesRef @Nullable [] terms;
 
     /** That of the running call. */
     private Runnable deadlineCheck = () -> {};
@@ -66,8 +74,11 @@ final class FragmentBuilder {
             super(builder);
         }
 
-        FieldOffsetStrategy createStrategy(String fieldName, Query query, Runnable deadlineCheck) {
-            UHComponents components = getHighlightComponents(fieldName, query, extractTerms(query));
+        UHComponents extractComponents(String fieldName, Query query) {
+            return getHighlightComponents(fieldName, query, extractTerms(query));
+        }
+
+        FieldOffsetStrategy createStrategy(UHComponents components, Runnable deadlineCheck) {
             return components.phraseHelper().hasPositionSensitivity()
                     ? new PhraseStrategy(components, getIndexAnalyzer(), deadlineCheck)
                     : getOffsetStrategy(getOptimizedOffsetSource(components), components);
@@ -109,24 +120,30 @@ final class FragmentBuilder {
     FragmentBuilder(Schema schema, FieldMapping field, Query query, HighlightOptions options) {
         this.options = options;
         wholeValues = options.fragmentCount() == 0 || field instanceof KeywordMapping;
-        matchFinder = new StrategyFactory(UnifiedHighlighter.builderWithoutSearcher(schema.getAnalyzer())
+        StrategyFactory factory = new StrategyFactory(UnifiedHighlighter.builderWithoutSearcher(schema.getAnalyzer())
                         // Without it, each word of a phrase is tagged by itself.
                         .withWeightMatches(false)
                         .withFieldMatcher(name -> options.requireFieldMatch()
                                 ? name.equals(field.getName())
                                 : schema.findMapping(name) != null))
-                .createStrategy(field.getName(), query, () -> deadlineCheck.run());
+                ;
+        UHComponents components = factory.extractComponents(field.getName(), query);
+        matchFinder = factory.createStrategy(components, () -> deadlineCheck.run());
+        terms = components.phraseHelper().hasPositionSensitivity() || components.automata().length > 0
+                ? null : Stream.of(components.terms()).distinct().sorted().toArray(BytesRef[]::new);
     }
 
-    List<String> buildFragments(List<String> values, Budget budget) {
-        String text = String.join(VALUE_SEPARATOR, values);
+    List<String> buildFragments(List<IndexableField> values, Budget budget) {
+        StringJoiner joiner = new StringJoiner(VALUE_SEPARATOR);
+        values.forEach(value -> joiner.add(value.binaryValue() == null ? value.stringValue() : value.binaryValue().utf8ToString()));
+        String text = joiner.toString();
         if (text.isEmpty()) {
             return List.of();
         }
         deadlineCheck = budget.deadlineCheck;
         deadlineCheck.run();
         PassageBoundaries boundaries = new PassageBoundaries(text, wholeValues, options.fragmentSize());
-        List<Passage> passages = findPassages(text, boundaries);
+        List<Passage> passages = findPassages(text, values.getFirst() instanceof StandardTextField, boundaries);
         if (passages.isEmpty() && options.noMatchSize() > 0) {
             String fragment = formatPassage(text, boundaries.createLeadingPassage(options.noMatchSize()), budget);
             return fragment.isBlank() ? List.of() : List.of(fragment);
@@ -141,9 +158,14 @@ final class FragmentBuilder {
                 .toList();
     }
 
-    private List<Passage> findPassages(String text, PassageBoundaries boundaries) {
+    private OffsetsEnum findMatches(String text, boolean standardAnalyzer) throws IOException {
+        AsciiTokenizer tokenizer = standardAnalyzer ? AsciiTokenizer.tryCreate(text) : null;
+        return tokenizer == null || terms == null ? matchFinder.getOffsetsEnum(null, -1, text) : new TermOffsets(tokenizer, terms);
+    }
+
+    private List<Passage> findPassages(String text, boolean standardAnalyzer, PassageBoundaries boundaries) {
         List<Passage> passages = new ArrayList<>();
-        try (OffsetsEnum matches = matchFinder.getOffsetsEnum(null, -1, text)) {
+        try (OffsetsEnum matches = findMatches(text, standardAnalyzer)) {
             while (matches.nextPosition() && matches.startOffset() < text.length()) {
                 deadlineCheck.run();
                 if (passages.isEmpty()

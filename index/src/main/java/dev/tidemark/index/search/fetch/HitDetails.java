@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.fetch;
 
+import java.util.ArrayList;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.FieldMapping;
@@ -93,12 +94,8 @@ public final class HitDetails {
         ObjectNode highlight = Json.MAPPER.createObjectNode();
         FragmentBuilder.Budget budget = new FragmentBuilder.Budget(deadlineCheck);
         fragmentBuilders.forEach((name, builder) -> {
-            List<String> values = document.stream()
-                    .filter(value -> value.name().equals(name))
-                    .map(value -> value.binaryValue() == null
-                            ? value.stringValue()
-                            : value.binaryValue().utf8ToString())
-                    .toList();
+            List<IndexableField> values = new ArrayList<>(document);
+ values.removeIf(value -> !value.name().equals(name));
             builder.buildFragments(values, budget)
                     .forEach(fragment -> highlight.withArrayProperty(name).add(fragment));
         });
