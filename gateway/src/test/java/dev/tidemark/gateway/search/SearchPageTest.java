@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.JsonNode;
 
 /** The options and aggregations that shape a page of results. */
@@ -58,6 +61,19 @@ class SearchPageTest {
                 "{'query': {'match': {'title': 'coat'}}, 'highlight': {'fields': {'title': {}}, 'post_tags': '', 'pre_tags': '"
                         + "x".repeat(3 << 20) + "'}}",
                 "characters");
+    }
+
+    /** A text with a character outside ASCII is left to Lucene's highlighter. */
+    @ParameterizedTest
+    @ValueSource(strings = {"cafe", "café"})
+    void ranksFragmentsByTheirRarestWords(String lastValue) throws IOException {
+        String source = "{'title': ['Wool socks. WOOL hats. Woolen coats.', 'A coat, wool-lined.', '%s']}";
+        try (SmallIndex values = new SmallIndex("'number_of_shards': 1", PROPERTIES.replace("english", "standard"), source.formatted(lastValue))) {
+            JsonNode response = values.executeSearch(
+                "{'query': {'match': {'title': 'wool coat'}}, 'highlight': {'order': 'score', 'fragment_size': 0, 'fields': {'title': {}}}}");
+            assertThat(response.at("/hits/hits/0/highlight/title")).isEqualTo(SearchFixture.parseJson(
+                "['A <em>coat</em>, <em>wool</em>-lined.', '<em>Wool</em> socks.', '<em>WOOL</em> hats.']"));
+        }
     }
 
     @Test

@@ -21,12 +21,19 @@ final class LengthCountingFields extends FilterLeafReader.FilterFields {
 
     private final SegmentWriteState state;
     private final FieldLengthFile file;
-    private final int[] lengths;
+    private final KnownLengths knownLengths;
+ private final int[] lengths;
     private String fieldName = "";
     private long postingCount;
 
-    LengthCountingFields(Fields fields, SegmentWriteState state, FieldLengthFile file) {
-        super(fields);
+    /** Lengths that need not be counted. */
+    interface KnownLengths {
+        /** Fills the zeroed {@code lengths} by doc id, or leaves them unchanged and returns false. */
+        boolean tryCopyLengths(String fieldName, int[] lengths) throws IOException;
+    }
+
+    LengthCountingFields(Fields fields, SegmentWriteState state, FieldLengthFile file, KnownLengths knownLengths) { super(fields);
+    this.knownLengths = knownLengths;
         this.state = state;
         this.file = file;
         lengths = new int[state.segmentInfo.maxDoc()];
@@ -39,6 +46,11 @@ final class LengthCountingFields extends FilterLeafReader.FilterFields {
         Terms terms = in.terms(fieldName);
         if (terms == null
                 || !(terms.hasFreqs() || state.fieldInfos.fieldInfo(fieldName).hasNorms())) {
+            return terms;
+        }
+        if (knownLengths.tryCopyLengths(fieldName, lengths)) {
+            file.writeField(fieldName, lengths);
+            Arrays.fill(lengths, 0);
             return terms;
         }
         return new FilterLeafReader.FilterTerms(terms) {

@@ -72,8 +72,12 @@ final class MergeCodec extends Lucene104Codec {
 
         @Override
         public void write(Fields fields, NormsProducer norms) throws IOException {
+            writeFields(fields, norms, (_, _) -> false);
+        }
+
+        private void writeFields(Fields fields, NormsProducer norms, LengthCountingFields.KnownLengths knownLengths) throws IOException {
             try (FieldLengthFile file = FieldLengthFile.createFile(writeState)) {
-                LengthCountingFields countingFields = new LengthCountingFields(fields, writeState, file);
+                LengthCountingFields countingFields = new LengthCountingFields(fields, writeState, file, knownLengths);
                 delegate.write(countingFields, norms);
                 countingFields.finishField();
                 file.finishFile();
@@ -95,7 +99,7 @@ final class MergeCodec extends Lucene104Codec {
             int docCount = state.segmentInfo.maxDoc();
             // A single input without deletions, such as that of a flush, keeps its doc ids.
             boolean unchanged = state.maxDocs.length == 1 && inputDocCount == docCount;
-            write(unchanged ? state.fieldsProducers[0] : new MergedFields(state), new HeapNorms(norms, docCount));
+            writeFields(unchanged ? state.fieldsProducers[0] : new MergedFields(state), new HeapNorms(norms, docCount), new MergedLengths(state));
         }
 
         @Override

@@ -87,7 +87,7 @@ final class WriterConfigs {
 
         @Override
         protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
-            runner.runMerge(merge, () -> super.doMerge(source, merge));
+            runner.runMerge(merge, () -> MergedLengths.runMerge(merge, () -> super.doMerge(source, merge)));
         }
 
         @Override

@@ -1,5 +1,8 @@
 package dev.tidemark.index.lucene;
 
+import org.apache.lucene.index.ConcurrentMergeScheduler;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.MergeScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.mapping.Schema;
@@ -38,6 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The oracle is the default codec, which must write the same files. */
 class MergeCodecTest {
     private final Schema schema = Schema.of(RandomDocuments.LAYOUT);
+ private MergeScheduler scheduler = new SerialMergeScheduler();
 
     @ParameterizedTest
     @CsvSource({"1, 300, 3", "2, 1, 1000", "12, 20, 2", "4, 1200, 5"})
@@ -50,6 +54,19 @@ class MergeCodecTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"12, 20, 2", "3, 300, 5"})
+    void mergeCopiesTheLengthsOfItsInputs(int segmentCount, int segmentDocCount, int deletionInterval) throws IOException {
+        scheduler = new ConcurrentMergeScheduler() {
+            @Override
+            protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
+                MergedLengths.runMerge(merge, () -> super.doMerge(source, merge));
+            }
+        };
+        assertThat(mergeSegments(new MergeCodec(), segmentCount, segmentDocCount, deletionInterval)).containsKey("doc");
+    }
+
+    /** With a {@link MergeCodec}, it also compares the stored lengths with the postings. */
     private Map<String, String> mergeSegments(Codec codec, int segmentCount, int segmentDocCount, int deletionInterval)
             throws IOException {
         RandomDocuments generator = new RandomDocuments(new Random(1));
@@ -57,7 +74,7 @@ class MergeCodecTest {
                 .setCodec(codec)
                 .setIndexSort(schema.getIndexSort())
                 .setMergePolicy(NoMergePolicy.INSTANCE)
-                .setMergeScheduler(new SerialMergeScheduler());
+                .setMergeScheduler(scheduler);
         Directory directory = new ByteBuffersDirectory();
         try (IndexWriter writer = new IndexWriter(directory, config)) {
             for (int seqNo = 1; seqNo <= segmentCount * segmentDocCount; seqNo++) {

@@ -1,0 +1,62 @@
+package dev.tidemark.index.lucene;
+
+import dev.tidemark.index.search.cache.FieldLengthFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.MergeState;
+import org.apache.lucene.index.SegmentCommitInfo;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.packed.PackedInts;
+import org.apache.lucene.codecs.FieldsProducer;
+
+/** The field lengths that the inputs of a merge have stored. Counting them again would cost a cache miss per posting. */
+final class MergedLengths implements LengthCountingFields.KnownLengths {
+    /** Lucene does not tell a codec which segments it merges. */
+    private static final ScopedValue<List<SegmentCommitInfo>> INPUT_SEGMENTS = ScopedValue.newInstance();
+
+    private final MergeState state;
+    private final List<Map<String, PackedInts.Reader>> inputs = new ArrayList<>();
+
+    /** It has no lengths outside {@link #runMerge}, and in a flush. */
+    MergedLengths(MergeState state) throws IOException {
+        this.state = state;
+        List<SegmentCommitInfo> segments = INPUT_SEGMENTS.orElse(List.of());
+        if (Arrays.equals(state.maxDocs, segments.stream().mapToInt(segment -> segment.info.maxDoc()).toArray())) {
+            for (SegmentCommitInfo segment : segments) {
+                inputs.add(FieldLengthFile.readFields(segment.info));
+            }
+        }
+    }
+
+    /** {@code action} executes {@code merge} on this thread. */
+    static void runMerge(MergePolicy.OneMerge merge, IORunnable action) throws IOException {
+        ScopedValue.where(INPUT_SEGMENTS, merge.segments).call(() -> {
+            action.run();
+            return merge;
+        });
+    }
+
+    @Override
+    public boolean tryCopyLengths(String fieldName, int[] lengths) throws IOException {
+        for (int index = 0; index < state.maxDocs.length; index++) {
+            FieldsProducer postings = state.fieldsProducers[index];
+            if (inputs.isEmpty() || (!inputs.get(index).containsKey(fieldName) && postings != null && postings.terms(fieldName) != null)) {
+                return false;
+            }
+        }
+        for (int index = 0; index < inputs.size(); index++) {
+            PackedInts.Reader stored = inputs.get(index).get(fieldName);
+            for (int docId = 0; stored != null && docId < state.maxDocs[index]; docId++) {
+                int newDocId = state.docMaps[index].get(docId);
+                if (newDocId >= 0) {
+                    lengths[newDocId] = (int) stored.get(docId);
+                }
+            }
+        }
+        return true;
+    }
+}
