@@ -47,7 +47,8 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | --- | --- |
 | [search-execution](search-execution.md) | Ties, rounds and the document format |
 | [search-speed](search-speed.md) | The first search cache, and batched exchanges |
-| [search-peak](search-peak.md) | The first overload; why responses are not cached |
+| [search-peak](search-peak.md) | The first overload |
+| [search-cost](search-cost.md) | Fixed costs of a search, reused responses, and cost against data size |
 | [batch-executor](batch-executor.md) | One executor for all queries |
 | [cached-reader](cached-reader.md) | The rejected alternative: Lucene's scorers on the cache |
 | [cache-warming](cache-warming.md) | Filling the cache before a cutover |

@@ -1,6 +1,6 @@
 # Searches at the peak
 
-2027-01-06. **Decision:** no cache of responses, and gateways limit their calls to a node that refuses searches.
+2027-01-06. **Decision:** gateways limit their calls to a node that refuses searches. [search-cost.md](search-cost.md) reverses "No result cache".
 [batch-executor.md](batch-executor.md) supersedes the shard figures, [aggregations.md](aggregations.md) the aggregations, and
 [cpu-scheduler.md](cpu-scheduler.md) and [read-path.md](read-path.md) the rest of "Overload".
 
