@@ -13,22 +13,26 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The responses to searches that repeat while their shards do not change, which under writes is for one tick. It is a
- * table without collision handling, so a lookup takes no lock. See journal/search-cost.md. Thread-safe.
+ * The responses to searches that repeat while their shards do not change, which under writes is for one tick. Its tables have
+ * no collision handling, so a lookup takes no lock. See journal/search-cost.md. Thread-safe.
  */
 final class ResponseCache {
-    private static final int SLOT_COUNT = 1024;
+    /** Small responses, such as counts and facets without hits, have a table with more slots. */
+    private static final int[] SLOT_COUNTS = {8192, 512};
 
     /** For the key, the address and the array headers of a hit. */
     private static final int OVERHEAD_BYTES_PER_HIT = 64;
 
-    private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
-
-    /** The hash of each slot's last executed search. A race only changes which responses are stored. */
-    private final int[] recentHashes = new int[SLOT_COUNT];
-
+    private final Table[] tables = new Table[SLOT_COUNTS.length];
     private final LongAdder hitCount = new LongAdder();
-    private final long maxEntryBytes;
+
+    /** {@code recentHashes} has the hash of each slot's last executed search. A race only changes which responses are stored. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Table(AtomicReferenceArray<@Nullable Entry> entries, int[] recentHashes, long maxEntryBytes) {
+        int selectSlot(int hash) {
+            return hash & (recentHashes.length - 1);
+        }
+    }
 
     /** It refers to no reader, so it keeps no tick's documents reachable. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -42,7 +46,7 @@ final class ResponseCache {
     }
 
     ResponseCache(long maxBytes) {
-        maxEntryBytes = maxBytes / SLOT_COUNT;
+        Arrays.setAll(tables, i -> new Table(new AtomicReferenceArray<>(SLOT_COUNTS[i]), new int[SLOT_COUNTS[i]], maxBytes / tables.length / SLOT_COUNTS[i]));
     }
 
     long getHitCount() {
@@ -56,30 +60,35 @@ final class ResponseCache {
      */
     ShardSearchResponse getResponse(
             ShardSearchRequest request, Layout layout, long[] readerIds, Supplier<ShardSearchResponse> search) {
-        if (request.fetch() != null || request.body().length > maxEntryBytes) {
+        if (request.fetch() != null) {
             return search.get();
         }
         int hash = BitMixer.mix32(
                 Arrays.hashCode(request.body()) + request.shards().hashCode());
-        int slot = hash & (SLOT_COUNT - 1);
-        Entry entry = entries.get(slot);
-        if (entry != null
-                && entry.hash() == hash
-                && Arrays.equals(entry.readerIds(), readerIds)
-                && entry.hasRequest(request)
-                && Objects.equals(entry.layout(), layout)) {
-            hitCount.increment();
-            return entry.response();
+        for (Table table : tables) {
+            Entry entry = table.entries().get(table.selectSlot(hash));
+            if (entry != null && entry.hash() == hash && Arrays.equals(entry.readerIds(), readerIds) && entry.hasRequest(request) && Objects.equals(entry.layout(), layout)) {
+                hitCount.increment();
+                return entry.response();
+            }
         }
-        boolean repeated = recentHashes[slot] == hash;
-        recentHashes[slot] = hash;
         ShardSearchResponse response = search.get();
-        if (repeated
-                && request.body().length + estimateBytes(response) <= maxEntryBytes
-                && !mayDependOnTime(Json.MAPPER.readTree(request.body()))) {
-            entries.set(slot, new Entry(hash, readerIds, layout, request, response));
-        }
+        maybeStoreEntry(new Entry(hash, readerIds, layout, request, response));
         return response;
+    }
+
+    private void maybeStoreEntry(Entry entry) {
+        long byteCount = entry.request().body().length + estimateBytes(entry.response());
+        for (Table table : tables) {
+            if (byteCount <= table.maxEntryBytes()) {
+                int slot = table.selectSlot(entry.hash());
+                if (table.recentHashes()[slot] == entry.hash() && !mayDependOnTime(Json.MAPPER.readTree(entry.request().body()))) {
+                    table.entries().set(slot, entry);
+                }
+                table.recentHashes()[slot] = entry.hash();
+                return;
+            }
+        }
     }
 
     private static long estimateBytes(ShardSearchResponse response) {

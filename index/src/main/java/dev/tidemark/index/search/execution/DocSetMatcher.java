@@ -101,16 +101,15 @@ final class DocSetMatcher extends Matcher {
 
     @Override
     public int findWindowEnd(int from, int maxCount) {
-        if (getCost() <= maxCount) {
-            return Integer.MAX_VALUE;
-        }
+        
         if (bits == null) {
             int index = findCeilingIndex(sortedIds, size, from) + maxCount;
             return index < size ? sortedIds[index] : Integer.MAX_VALUE;
         }
         long[] words = bits.getBits();
-        int index = from >> 6;
-        for (int count = 0; index < words.length && (count += Long.bitCount(words[index])) <= maxCount; ) {
+        int endIndex = Math.min(words.length, (from + WindowBitSet.MAX_WIDTH) >> 6);
+        int index = getCost() <= maxCount ? endIndex : from >> 6;
+        for (int count = 0; index < endIndex && (count += Long.bitCount(words[index])) <= maxCount; ) {
             index++;
         }
         return Math.max(index << 6, from + maxCount);
@@ -119,7 +118,11 @@ final class DocSetMatcher extends Matcher {
     @Override
     public int readMatches(int from, int to, int[] docIds) {
         if (bits != null) {
-            return bits.intoArray(from, to, 0, docIds);
+            WindowBitSet window = workspace.bitSets.acquireElement();
+            window.addMatches(this, from, to);
+            int count = window.drainMatches(from, to, docIds);
+            workspace.bitSets.releaseElement();
+            return count;
         }
         int firstIndex = findCeilingIndex(sortedIds, size, from);
         int count = findCeilingIndex(sortedIds, size, to) - firstIndex;

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.fetch;
 
+import java.util.function.Supplier;
 import dev.tidemark.core.mapping.StandardTextField;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
@@ -39,12 +40,14 @@ final class FragmentBuilder {
 
     private final HighlightOptions options;
     private final boolean wholeValues;
-    private final FieldOffsetStrategy matchFinder;
+    private final Supplier<FieldOffsetStrategy> matchFinderFactory;
 
     /** In ascending order. Null if the query also has phrases or patterns. */
     private final BytesRef @Nullable [] terms;
 
-    /** That of the running call. */
+    private @Nullable FieldOffsetStrategy matchFinder;
+
+/** That of the running call. */
     private Runnable deadlineCheck = () -> {};
 
     /** Bounds the time and the output of one hit's highlighting. */
@@ -128,7 +131,7 @@ final class FragmentBuilder {
                                 : schema.findMapping(name) != null))
                 ;
         UHComponents components = factory.extractComponents(field.getName(), query);
-        matchFinder = factory.createStrategy(components, () -> deadlineCheck.run());
+        matchFinderFactory = () -> factory.createStrategy(components, () -> deadlineCheck.run());
         terms = components.phraseHelper().hasPositionSensitivity() || components.automata().length > 0
                 ? null : Stream.of(components.terms()).distinct().sorted().toArray(BytesRef[]::new);
     }
@@ -160,7 +163,11 @@ final class FragmentBuilder {
 
     private OffsetsEnum findMatches(String text, boolean standardAnalyzer) throws IOException {
         AsciiTokenizer tokenizer = standardAnalyzer ? AsciiTokenizer.tryCreate(text) : null;
-        return tokenizer == null || terms == null ? matchFinder.getOffsetsEnum(null, -1, text) : new TermOffsets(tokenizer, terms);
+        if (tokenizer != null && terms != null) {
+            return new TermOffsets(tokenizer, terms);
+        }
+        matchFinder = matchFinder == null ? matchFinderFactory.get() : matchFinder;
+        return matchFinder.getOffsetsEnum(null, -1, text);
     }
 
     private List<Passage> findPassages(String text, boolean standardAnalyzer, PassageBoundaries boundaries) {
