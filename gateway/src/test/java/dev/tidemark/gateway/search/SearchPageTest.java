@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.JsonNode;
 
 /** The options and aggregations that shape a page of results. */
 class SearchPageTest {
@@ -67,12 +66,14 @@ class SearchPageTest {
     @ParameterizedTest
     @ValueSource(strings = {"cafe", "café"})
     void ranksFragmentsByTheirRarestWords(String lastValue) throws IOException {
-        String source = "{'title': ['Wool socks. WOOL hats. Woolen coats.', 'A coat, wool-lined.', '%s']}";
-        try (SmallIndex values = new SmallIndex("'number_of_shards': 1", PROPERTIES.replace("english", "standard"), source.formatted(lastValue))) {
+        String source = "{'title': ['Wool socks. WOOL hats. Woolen coats.', 'A coat, wool-lined.', '%s']}".formatted(lastValue); try (SmallIndex values = new SmallIndex(
+                "'number_of_shards': 1", PROPERTIES.replace("english", "standard"), source)) {
             JsonNode response = values.executeSearch(
-                "{'query': {'match': {'title': 'wool coat'}}, 'highlight': {'order': 'score', 'fragment_size': 0, 'fields': {'title': {}}}}");
-            assertThat(response.at("/hits/hits/0/highlight/title")).isEqualTo(SearchFixture.parseJson(
-                "['A <em>coat</em>, <em>wool</em>-lined.', '<em>Wool</em> socks.', '<em>WOOL</em> hats.']"));
+                    "{'query': {'match': {'title': 'wool coat'}}, 'highlight': {'order': 'score', 'fragment_size': 0, 'fields': {'title': {}}}}");
+            assertThat(response.at("/hits/hits/0/highlight/title"))
+                    .isEqualTo(
+                            SearchFixture.parseJson(
+                                    "['A <em>coat</em>, <em>wool</em>-lined.', '<em>Wool</em> socks.', '<em>WOOL</em> hats.']"));
         }
     }
 

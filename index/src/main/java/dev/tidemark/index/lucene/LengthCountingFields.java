@@ -22,7 +22,7 @@ final class LengthCountingFields extends FilterLeafReader.FilterFields {
     private final SegmentWriteState state;
     private final FieldLengthFile file;
     private final KnownLengths knownLengths;
- private final int[] lengths;
+    private final int[] lengths;
     private String fieldName = "";
     private long postingCount;
 
@@ -32,8 +32,9 @@ final class LengthCountingFields extends FilterLeafReader.FilterFields {
         boolean tryCopyLengths(String fieldName, int[] lengths) throws IOException;
     }
 
-    LengthCountingFields(Fields fields, SegmentWriteState state, FieldLengthFile file, KnownLengths knownLengths) { super(fields);
-    this.knownLengths = knownLengths;
+    LengthCountingFields(Fields fields, SegmentWriteState state, FieldLengthFile file, KnownLengths knownLengths) {
+        super(fields);
+        this.knownLengths = knownLengths;
         this.state = state;
         this.file = file;
         lengths = new int[state.segmentInfo.maxDoc()];

@@ -75,7 +75,8 @@ final class MergeCodec extends Lucene104Codec {
             writeFields(fields, norms, (_, _) -> false);
         }
 
-        private void writeFields(Fields fields, NormsProducer norms, LengthCountingFields.KnownLengths knownLengths) throws IOException {
+        private void writeFields(Fields fields, NormsProducer norms, LengthCountingFields.KnownLengths knownLengths)
+                throws IOException {
             try (FieldLengthFile file = FieldLengthFile.createFile(writeState)) {
                 LengthCountingFields countingFields = new LengthCountingFields(fields, writeState, file, knownLengths);
                 delegate.write(countingFields, norms);
@@ -99,7 +100,10 @@ final class MergeCodec extends Lucene104Codec {
             int docCount = state.segmentInfo.maxDoc();
             // A single input without deletions, such as that of a flush, keeps its doc ids.
             boolean unchanged = state.maxDocs.length == 1 && inputDocCount == docCount;
-            writeFields(unchanged ? state.fieldsProducers[0] : new MergedFields(state), new HeapNorms(norms, docCount), new MergedLengths(state));
+            writeFields(
+                    unchanged ? state.fieldsProducers[0] : new MergedFields(state),
+                    new HeapNorms(norms, docCount),
+                    new MergedLengths(state));
         }
 
         @Override

@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.codecs.FieldsProducer;
 import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.packed.PackedInts;
-import org.apache.lucene.codecs.FieldsProducer;
 
 /** The field lengths that the inputs of a merge have stored. Counting them again would cost a cache miss per posting. */
 final class MergedLengths implements LengthCountingFields.KnownLengths {
@@ -25,7 +25,9 @@ final class MergedLengths implements LengthCountingFields.KnownLengths {
     MergedLengths(MergeState state) throws IOException {
         this.state = state;
         List<SegmentCommitInfo> segments = INPUT_SEGMENTS.orElse(List.of());
-        if (Arrays.equals(state.maxDocs, segments.stream().mapToInt(segment -> segment.info.maxDoc()).toArray())) {
+        if (Arrays.equals(
+                state.maxDocs,
+                segments.stream().mapToInt(segment -> segment.info.maxDoc()).toArray())) {
             for (SegmentCommitInfo segment : segments) {
                 inputs.add(FieldLengthFile.readFields(segment.info));
             }
@@ -44,7 +46,10 @@ final class MergedLengths implements LengthCountingFields.KnownLengths {
     public boolean tryCopyLengths(String fieldName, int[] lengths) throws IOException {
         for (int index = 0; index < state.maxDocs.length; index++) {
             FieldsProducer postings = state.fieldsProducers[index];
-            if (inputs.isEmpty() || (!inputs.get(index).containsKey(fieldName) && postings != null && postings.terms(fieldName) != null)) {
+            if (inputs.isEmpty()
+                    || (!inputs.get(index).containsKey(fieldName)
+                            && postings != null
+                            && postings.terms(fieldName) != null)) {
                 return false;
             }
         }

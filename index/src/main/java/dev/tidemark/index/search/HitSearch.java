@@ -13,7 +13,6 @@ import dev.tidemark.index.search.execution.Workspace;
 import dev.tidemark.index.search.sort.HitSelector;
 import dev.tidemark.index.search.sort.TopHitsCollector;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;

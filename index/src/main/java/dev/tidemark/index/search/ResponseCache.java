@@ -40,13 +40,19 @@ final class ResponseCache {
             int hash, long[] readerIds, Layout layout, ShardSearchRequest request, ShardSearchResponse response) {
         boolean hasRequest(ShardSearchRequest other) {
             return request.exhaustive() == other.exhaustive()
-                    && request.shards().equals(other.shards()) && request.indexName().equals(other.indexName())
+                    && request.shards().equals(other.shards())
+                    && request.indexName().equals(other.indexName())
                     && Arrays.equals(request.body(), other.body());
         }
     }
 
     ResponseCache(long maxBytes) {
-        Arrays.setAll(tables, i -> new Table(new AtomicReferenceArray<>(SLOT_COUNTS[i]), new int[SLOT_COUNTS[i]], maxBytes / tables.length / SLOT_COUNTS[i]));
+        Arrays.setAll(
+                tables,
+                i -> new Table(
+                        new AtomicReferenceArray<>(SLOT_COUNTS[i]),
+                        new int[SLOT_COUNTS[i]],
+                        maxBytes / tables.length / SLOT_COUNTS[i]));
     }
 
     long getHitCount() {
@@ -67,7 +73,11 @@ final class ResponseCache {
                 Arrays.hashCode(request.body()) + request.shards().hashCode());
         for (Table table : tables) {
             Entry entry = table.entries().get(table.selectSlot(hash));
-            if (entry != null && entry.hash() == hash && Arrays.equals(entry.readerIds(), readerIds) && entry.hasRequest(request) && Objects.equals(entry.layout(), layout)) {
+            if (entry != null
+                    && entry.hash() == hash
+                    && Arrays.equals(entry.readerIds(), readerIds)
+                    && entry.hasRequest(request)
+                    && Objects.equals(entry.layout(), layout)) {
                 hitCount.increment();
                 return entry.response();
             }
@@ -82,7 +92,8 @@ final class ResponseCache {
         for (Table table : tables) {
             if (byteCount <= table.maxEntryBytes()) {
                 int slot = table.selectSlot(entry.hash());
-                if (table.recentHashes()[slot] == entry.hash() && !mayDependOnTime(Json.MAPPER.readTree(entry.request().body()))) {
+                if (table.recentHashes()[slot] == entry.hash()
+                        && !mayDependOnTime(Json.MAPPER.readTree(entry.request().body()))) {
                     table.entries().set(slot, entry);
                 }
                 table.recentHashes()[slot] = entry.hash();

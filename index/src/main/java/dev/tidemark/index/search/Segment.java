@@ -30,7 +30,9 @@ record Segment(ShardView view, CachedSegment data) {
     /** Returns one of {@code segments} for each shard that is not empty. */
     static List<Segment> listFirstSegments(List<Segment> segments) {
         List<Segment> firstSegments = new ArrayList<>();
-        for (int i = 0; i < segments.size(); i += segments.get(i).data.getShard().getSegments().size()) {
+        for (int i = 0;
+                i < segments.size();
+                i += segments.get(i).data.getShard().getSegments().size()) {
             firstSegments.add(segments.get(i));
         }
         return firstSegments;

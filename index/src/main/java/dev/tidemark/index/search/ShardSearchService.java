@@ -184,9 +184,11 @@ public final class ShardSearchService implements AutoCloseable {
         long[] readerIds = new long[firstSegments.size()];
         Arrays.setAll(readerIds, i -> firstSegments.get(i).data().getShard().getReaderId());
         return responseCache.getResponse(request, views.getFirst().getLayout(), readerIds, () -> {
-        try (CopyLeases.Lease _ = cache.openLease()) {
-            return new NodeSearch(request, views, segments, searchLimits, deadline, budget, aggregationCache).executeSearch();
-        }});
+            try (CopyLeases.Lease _ = cache.openLease()) {
+                return new NodeSearch(request, views, segments, searchLimits, deadline, budget, aggregationCache)
+                        .executeSearch();
+            }
+        });
     }
 
     /** Searches go on reading that field from the files. If those are corrupt, the verification fails the replica. */

@@ -1,8 +1,5 @@
 package dev.tidemark.index.lucene;
 
-import org.apache.lucene.index.ConcurrentMergeScheduler;
-import org.apache.lucene.index.MergePolicy;
-import org.apache.lucene.index.MergeScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.mapping.Schema;
@@ -19,11 +16,14 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LogDocMergePolicy;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SegmentInfo;
@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The oracle is the default codec, which must write the same files. */
 class MergeCodecTest {
     private final Schema schema = Schema.of(RandomDocuments.LAYOUT);
- private MergeScheduler scheduler = new SerialMergeScheduler();
+    private MergeScheduler scheduler = new SerialMergeScheduler();
 
     @ParameterizedTest
     @CsvSource({"1, 300, 3", "2, 1, 1000", "12, 20, 2", "4, 1200, 5"})
@@ -56,14 +56,16 @@ class MergeCodecTest {
 
     @ParameterizedTest
     @CsvSource({"12, 20, 2", "3, 300, 5"})
-    void mergeCopiesTheLengthsOfItsInputs(int segmentCount, int segmentDocCount, int deletionInterval) throws IOException {
+    void mergeCopiesTheLengthsOfItsInputs(int segmentCount, int segmentDocCount, int deletionInterval)
+            throws IOException {
         scheduler = new ConcurrentMergeScheduler() {
             @Override
             protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
                 MergedLengths.runMerge(merge, () -> super.doMerge(source, merge));
             }
         };
-        assertThat(mergeSegments(new MergeCodec(), segmentCount, segmentDocCount, deletionInterval)).containsKey("doc");
+        assertThat(mergeSegments(new MergeCodec(), segmentCount, segmentDocCount, deletionInterval))
+                .containsKey("doc");
     }
 
     /** With a {@link MergeCodec}, it also compares the stored lengths with the postings. */

@@ -101,7 +101,7 @@ final class DocSetMatcher extends Matcher {
 
     @Override
     public int findWindowEnd(int from, int maxCount) {
-        
+
         if (bits == null) {
             int index = findCeilingIndex(sortedIds, size, from) + maxCount;
             return index < size ? sortedIds[index] : Integer.MAX_VALUE;

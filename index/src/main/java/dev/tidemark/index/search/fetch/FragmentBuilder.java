@@ -1,13 +1,11 @@
 package dev.tidemark.index.search.fetch;
 
-import java.util.function.Supplier;
-import dev.tidemark.core.mapping.StandardTextField;
-import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.util.BytesRef;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.KeywordMapping;
 import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StandardTextField;
+import dev.tidemark.index.memory.AsciiTokenizer;
 import dev.tidemark.index.search.cache.InterruptibleTerms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,10 +13,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
-import dev.tidemark.index.memory.AsciiTokenizer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.search.Query;
@@ -30,6 +29,7 @@ import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageScorer;
 import org.apache.lucene.search.uhighlight.UHComponents;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Highlights one field. Lucene finds the matches in the analyzed values and scores the passages. Not thread-safe. */
@@ -47,7 +47,7 @@ final class FragmentBuilder {
 
     private @Nullable FieldOffsetStrategy matchFinder;
 
-/** That of the running call. */
+    /** That of the running call. */
     private Runnable deadlineCheck = () -> {};
 
     /** Bounds the time and the output of one hit's highlighting. */
@@ -124,21 +124,23 @@ final class FragmentBuilder {
         this.options = options;
         wholeValues = options.fragmentCount() == 0 || field instanceof KeywordMapping;
         StrategyFactory factory = new StrategyFactory(UnifiedHighlighter.builderWithoutSearcher(schema.getAnalyzer())
-                        // Without it, each word of a phrase is tagged by itself.
-                        .withWeightMatches(false)
-                        .withFieldMatcher(name -> options.requireFieldMatch()
-                                ? name.equals(field.getName())
-                                : schema.findMapping(name) != null))
-                ;
+                // Without it, each word of a phrase is tagged by itself.
+                .withWeightMatches(false)
+                .withFieldMatcher(name ->
+                        options.requireFieldMatch() ? name.equals(field.getName()) : schema.findMapping(name) != null));
         UHComponents components = factory.extractComponents(field.getName(), query);
         matchFinderFactory = () -> factory.createStrategy(components, () -> deadlineCheck.run());
         terms = components.phraseHelper().hasPositionSensitivity() || components.automata().length > 0
-                ? null : Stream.of(components.terms()).distinct().sorted().toArray(BytesRef[]::new);
+                ? null
+                : Stream.of(components.terms()).distinct().sorted().toArray(BytesRef[]::new);
     }
 
     List<String> buildFragments(List<IndexableField> values, Budget budget) {
         StringJoiner joiner = new StringJoiner(VALUE_SEPARATOR);
-        values.forEach(value -> joiner.add(value.binaryValue() == null ? value.stringValue() : value.binaryValue().utf8ToString()));
+        values.forEach(value -> joiner.add(
+                value.binaryValue() == null
+                        ? value.stringValue()
+                        : value.binaryValue().utf8ToString()));
         String text = joiner.toString();
         if (text.isEmpty()) {
             return List.of();

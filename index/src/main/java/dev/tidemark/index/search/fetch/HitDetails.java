@@ -1,6 +1,5 @@
 package dev.tidemark.index.search.fetch;
 
-import java.util.ArrayList;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.FieldMapping;
@@ -10,6 +9,7 @@ import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.mapping.TextMapping;
 import dev.tidemark.index.search.query.FieldPatterns;
 import dev.tidemark.index.search.query.HighlightQueries;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +95,7 @@ public final class HitDetails {
         FragmentBuilder.Budget budget = new FragmentBuilder.Budget(deadlineCheck);
         fragmentBuilders.forEach((name, builder) -> {
             List<IndexableField> values = new ArrayList<>(document);
- values.removeIf(value -> !value.name().equals(name));
+            values.removeIf(value -> !value.name().equals(name));
             builder.buildFragments(values, budget)
                     .forEach(fragment -> highlight.withArrayProperty(name).add(fragment));
         });

@@ -1,10 +1,10 @@
 package dev.tidemark.index.search.fetch;
 
+import dev.tidemark.index.memory.AsciiTokenizer;
 import java.util.Arrays;
 import org.apache.lucene.internal.hppc.IntArrayList;
-import org.apache.lucene.util.BytesRef;
-import dev.tidemark.index.memory.AsciiTokenizer;
 import org.apache.lucene.search.uhighlight.OffsetsEnum;
+import org.apache.lucene.util.BytesRef;
 
 /** The occurrences of some terms in an ASCII text under the standard analyzer. Lucene would index the text to find them. */
 final class TermOffsets extends OffsetsEnum {

@@ -39,7 +39,11 @@ public final class HitOrder {
         relevanceOrder = all.equals(List.of(RELEVANCE));
         requestedCount = all.size();
         scoreIndex = Math.max(all.indexOf(RELEVANCE), all.indexOf(new SortColumn.Score(false)));
-        for (SortColumn column : indexColumns) { if (!all.contains(column)) { all.add(column); } }
+        for (SortColumn column : indexColumns) {
+            if (!all.contains(column)) {
+                all.add(column);
+            }
+        }
         indexOrder = all.size() >= indexColumns.size()
                 && all.subList(0, indexColumns.size()).equals(indexColumns);
         List<SortColumn> tieBreakers = new ArrayList<>(indexColumns);
