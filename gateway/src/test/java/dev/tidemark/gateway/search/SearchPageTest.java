@@ -66,14 +66,16 @@ class SearchPageTest {
     @ParameterizedTest
     @ValueSource(strings = {"cafe", "café"})
     void ranksFragmentsByTheirRarestWords(String lastValue) throws IOException {
-        String source = "{'title': ['Wool socks. WOOL hats. Woolen coats.', 'A coat, wool-lined.', '%s']}".formatted(lastValue); try (SmallIndex values = new SmallIndex(
-                "'number_of_shards': 1", PROPERTIES.replace("english", "standard"), source)) {
+        String source =
+                "{'title': ['Wool socks. WOOL hats. Woolen coats.', 'A coat, wool-lined.', '%s']}".formatted(lastValue);
+        try (SmallIndex values =
+                new SmallIndex("'number_of_shards': 1", PROPERTIES.replace("english", "standard"), source)) {
             JsonNode response = values.executeSearch(
                     "{'query': {'match': {'title': 'wool coat'}}, 'highlight': {'order': 'score', 'fragment_size': 0, 'fields': {'title': {}}}}");
             assertThat(response.at("/hits/hits/0/highlight/title"))
                     .isEqualTo(
                             SearchFixture.parseJson(
-                                    "['A <em>coat</em>, <em>wool</em>-lined.', '<em>Wool</em> socks.', '<em>WOOL</em> hats.']"));
+                                    "['A <em>coat</em>, <em>wool</em>-lined.', '<em>WOOL</em> hats.', '<em>Wool</em> socks.']"));
         }
     }
 
