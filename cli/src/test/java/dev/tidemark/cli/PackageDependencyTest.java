@@ -1,0 +1,38 @@
+package dev.tidemark.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import org.junit.jupiter.api.Test;
+
+/** Checks the dependencies between the packages of the main code. The poms check those between modules. */
+class PackageDependencyTest {
+    private static final String TEST_CLASS_DIRECTORY =
+            PackageDependencyTest.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    private static final JavaClasses MAIN_CLASSES = new ClassFileImporter()
+            .withImportOption(location -> !location.contains(TEST_CLASS_DIRECTORY))
+            .importPackages("dev.tidemark");
+
+    @Test
+    void packagesHaveNoCycle() {
+        slices().matching("dev.tidemark.(**)").should().beFreeOfCycles().check(MAIN_CLASSES);
+    }
+
+    @Test
+    void gatewayDoesNotDependOnTheStateOfOtherRoles() {
+        noClasses()
+                .that()
+                .resideInAPackage("dev.tidemark.gateway..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "dev.tidemark.home.consensus",
+                        "dev.tidemark.home.leader",
+                        "dev.tidemark.home.sequencer",
+                        "dev.tidemark.home.store",
+                        "dev.tidemark.index.replica")
+                .check(MAIN_CLASSES);
+    }
+}
