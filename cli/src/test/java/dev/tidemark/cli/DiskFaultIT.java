@@ -54,20 +54,20 @@ class DiskFaultIT {
         String index = "items-" + indexCount++;
         cluster.createIndex(index, "{}");
         String holder = NODE;
-        String forgetter = "us-east-2";
-        String absentee = "us-east-3";
+        String revertedNode = "us-east-2";
+        String stoppedNode = "us-east-3";
         Path oldDisk = processes.getDirectory().resolve("data/old-disk");
-        processes.killNode(absentee);
-        processes.pauseNode(forgetter);
-        DiskFaults.copyDirectory(getDataDirectory(forgetter), oldDisk);
-        processes.resumeNode(forgetter);
+        processes.killNode(stoppedNode);
+        processes.pauseNode(revertedNode);
+        DiskFaults.copyDirectory(getDataDirectory(revertedNode), oldDisk);
+        processes.resumeNode(revertedNode);
         JsonNode saved = cluster.executeWithRetries(HOME, "PUT", "/" + index + "/_doc/1?refresh=true", "{\"a\": 1}");
         processes.killNode(holder);
-        processes.killNode(forgetter);
-        DiskFaults.copyDirectory(oldDisk, getDataDirectory(forgetter));
+        processes.killNode(revertedNode);
+        DiskFaults.copyDirectory(oldDisk, getDataDirectory(revertedNode));
 
-        processes.startNode(forgetter, emptyDisk);
-        processes.startNode(absentee, false);
+        processes.startNode(revertedNode, emptyDisk);
+        processes.startNode(stoppedNode, false);
         for (long start = System.nanoTime(); System.nanoTime() - start < LEADERLESS_TIME.toNanos(); Thread.sleep(100)) {
             RestResponse write = sendRequest("PUT", "/" + index + "/_doc/2?timeout=1s", "{}");
             assertThat(write.status()).as(write.describe()).isIn(503, 504);

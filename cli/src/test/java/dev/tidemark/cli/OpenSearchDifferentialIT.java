@@ -3,7 +3,7 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.cli.differential.DateSpellings;
+import dev.tidemark.cli.differential.DateFormatVariants;
 import dev.tidemark.cli.differential.DifferenceReport;
 import dev.tidemark.cli.differential.FixedComparison;
 import dev.tidemark.cli.differential.GeneratedComparison;
@@ -116,7 +116,7 @@ class OpenSearchDifferentialIT {
             // Further indexes can move shards, which would end the scroll of elasticdump.
             awaitSteps();
             ServerPair servers = new ServerPair(oracle, tidemark, report);
-            startStep(() -> DateSpellings.compareSpellings(servers));
+            startStep(() -> DateFormatVariants.compareSpellings(servers));
             ShopScenario.NAMES.forEach(name -> startStep(() -> ShopScenario.compareSteps(servers, name)));
             while (!batch.isEmpty()) {
                 List<GeneratedComparison> nextBatch = createGeneratedIndexes();

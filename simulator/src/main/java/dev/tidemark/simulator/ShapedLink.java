@@ -65,7 +65,7 @@ public final class ShapedLink {
     private final Map<String, Deque<Transfer>> connections = new HashMap<>();
     private final Map<String, Integer> stripeCounters = new HashMap<>();
 
-    /** In the order of their turns. No queue is empty. */
+    /** In round-robin order. No queue is empty. */
     private final LinkedHashMap<String, PacketQueue> queues = new LinkedHashMap<>();
 
     private Queueing queueing = Queueing.DEEP;
@@ -171,9 +171,9 @@ public final class ShapedLink {
     private void transmitNextPacket() {
         transmitting = !queues.isEmpty();
         while (transmitting && queues.firstEntry().getValue().deficitBytes <= 0) {
-            Map.Entry<String, PacketQueue> turn = queues.pollFirstEntry();
-            turn.getValue().deficitBytes += PACKET_BYTES;
-            queues.putLast(turn.getKey(), turn.getValue());
+            Map.Entry<String, PacketQueue> firstQueue = queues.pollFirstEntry();
+            firstQueue.getValue().deficitBytes += PACKET_BYTES;
+            queues.putLast(firstQueue.getKey(), firstQueue.getValue());
         }
         if (!transmitting) {
             return;

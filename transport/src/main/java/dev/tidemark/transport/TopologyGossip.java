@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class TopologyGossip {
     private static final Logger LOG = LoggerFactory.getLogger(TopologyGossip.class);
     private static final int FORMAT_VERSION = 1;
-    private static final int NEIGHBOUR_DISTANCE = 3;
+    private static final int NEIGHBOR_DISTANCE = 3;
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -147,7 +147,7 @@ public final class TopologyGossip {
                 .toList();
         Set<String> peers = new HashSet<>(topology.listVotingRelays(region));
         int ownIndex = regionNodes.indexOf(context.node().name());
-        for (int offset = -NEIGHBOUR_DISTANCE; offset <= NEIGHBOUR_DISTANCE; offset++) {
+        for (int offset = -NEIGHBOR_DISTANCE; offset <= NEIGHBOR_DISTANCE; offset++) {
             peers.add(regionNodes.get(Math.floorMod(ownIndex + offset, regionNodes.size())));
         }
         return topology.nodes().stream()

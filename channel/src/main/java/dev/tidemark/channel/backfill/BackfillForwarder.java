@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Forwards a region's backfill requests toward home, under one byte budget for the link, taking the requesting nodes
- * in turn. A request is charged its expected size, and the difference on its return. Confined to the event loop.
+ * round-robin. A request is charged its expected size, and the difference on its return. Confined to the event loop.
  */
 public final class BackfillForwarder implements AutoCloseable {
     static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
@@ -62,7 +62,7 @@ public final class BackfillForwarder implements AutoCloseable {
     private final QueueDelayEstimator liveDelay = new QueueDelayEstimator();
     private final QueueDelayEstimator bulkDelay = new QueueDelayEstimator();
 
-    /** By requesting node, in the order of their turns. No queue is empty. */
+    /** By requesting node, in round-robin order. No queue is empty. */
     private final LinkedHashMap<String, Deque<Pending>> queues = new LinkedHashMap<>();
 
     private List<Source> sources = List.of();
@@ -170,10 +170,10 @@ public final class BackfillForwarder implements AutoCloseable {
                 scheduleDispatch();
                 return;
             }
-            Map.Entry<String, Deque<Pending>> turn = queues.pollFirstEntry();
-            Pending pending = turn.getValue().removeFirst();
-            if (!turn.getValue().isEmpty()) {
-                queues.putLast(turn.getKey(), turn.getValue());
+            Map.Entry<String, Deque<Pending>> firstQueue = queues.pollFirstEntry();
+            Pending pending = firstQueue.getValue().removeFirst();
+            if (!firstQueue.getValue().isEmpty()) {
+                queues.putLast(firstQueue.getKey(), firstQueue.getValue());
             }
             forwardRequest(pending);
         }

@@ -38,8 +38,8 @@ final class BulkRateController {
 
     private static final double REPEATED_DECREASE_ROUNDS = 8;
     private static final double AVERAGING_SECONDS = 0.5;
-    private static final double LIVE_RISE_SECONDS = 2;
-    private static final double LIVE_FALL_SECONDS = 15;
+    private static final double LIVE_INCREASE_SECONDS = 2;
+    private static final double LIVE_DECREASE_SECONDS = 15;
 
     /**
      * One control interval.
@@ -83,7 +83,7 @@ final class BulkRateController {
         double reservationChange = updateLiveReservation(sample.seconds());
         if (sample.bulkBytes() == 0 && bulkRate < limit / 8) {
             // A rate that is not in use has not been tested against the link. It returns to the initial one.
-            spareRate += (INITIAL_BYTES_PER_SECOND - spareRate) * Math.min(1, sample.seconds() / LIVE_FALL_SECONDS);
+            spareRate += (INITIAL_BYTES_PER_SECOND - spareRate) * Math.min(1, sample.seconds() / LIVE_DECREASE_SECONDS);
         } else if (excessSeconds <= 0) {
             spareRate += rounds * computeGrowth() - reservationChange;
         } else if (roundsSinceDecrease >= MIN_DECREASE_ROUNDS) {
@@ -99,7 +99,7 @@ final class BulkRateController {
 
     /** Returns the change. It falls slowly, because the capacity that flow control frees is soon needed again. */
     private double updateLiveReservation(double seconds) {
-        double timeConstant = liveRate < 0.8 * reservedLiveRate ? LIVE_FALL_SECONDS : LIVE_RISE_SECONDS;
+        double timeConstant = liveRate < 0.8 * reservedLiveRate ? LIVE_DECREASE_SECONDS : LIVE_INCREASE_SECONDS;
         double change = (liveRate - reservedLiveRate) * Math.min(1, seconds / timeConstant);
         reservedLiveRate += change;
         return change;

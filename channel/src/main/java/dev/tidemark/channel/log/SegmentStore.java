@@ -37,7 +37,7 @@ final class SegmentStore {
     private final long retentionBytes;
     private final long retentionNanos;
     private final long segmentBytes;
-    private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, SegmentFile> segments = new ConcurrentSkipListMap<>();
 
     SegmentStore(Disk disk, Settings settings) {
         this.disk = disk;
@@ -49,20 +49,20 @@ final class SegmentStore {
     /** Opens the existing files and returns the end of the newest. The age of each counts from {@code nowNanos}. */
     Optional<StartPoint> recoverSegments(long nowNanos) {
         for (String name : disk.listFiles()) {
-            if (name.endsWith(Segment.FILE_SUFFIX)) {
-                Segment.openFile(disk, name, nowNanos).ifPresent(this::addSegment);
+            if (name.endsWith(SegmentFile.FILE_SUFFIX)) {
+                SegmentFile.openFile(disk, name, nowNanos).ifPresent(this::addSegment);
             }
         }
         if (segments.isEmpty()) {
             return Optional.empty();
         }
-        listSealedSegments().forEach(Segment::loadIndex);
+        listSealedSegments().forEach(SegmentFile::loadIndex);
         return Optional.of(segments.lastEntry().getValue().scanFile());
     }
 
     /** Applies {@code writes} durably. After a failure, call it again with the same writes first. */
     void applyWrites(List<Write> writes, long nowNanos) {
-        Segment target = null;
+        SegmentFile target = null;
         List<Batch> run = new ArrayList<>();
         long runBytes = 0;
         for (Write write : writes) {
@@ -88,25 +88,25 @@ final class SegmentStore {
         if (target != null) {
             target.appendBatches(run, nowNanos);
         }
-        listSealedSegments().forEach(Segment::saveIndex);
+        listSealedSegments().forEach(SegmentFile::saveIndex);
     }
 
     /** Returns the segment to append the batch of {@code write} to, or null if there is nothing to append. */
-    private @Nullable Segment selectSegment(Write write, long nowNanos) {
-        Segment previous = findSegment(write.afterSeqNo());
+    private @Nullable SegmentFile selectSegment(Write write, long nowNanos) {
+        SegmentFile previous = findSegment(write.afterSeqNo());
         StartPoint start = write.start();
         if (previous != null && previous.getLastSeqNo() > write.afterSeqNo()) {
             return null;
         }
-        Segment segment = previous != null && previous.getLastSeqNo() == write.afterSeqNo() ? previous : null;
+        SegmentFile segment = previous != null && previous.getLastSeqNo() == write.afterSeqNo() ? previous : null;
         if (start != null && (segment == null || isDueToRoll(segment, write, nowNanos))) {
-            segment = Segment.createFile(disk, start, nowNanos);
+            segment = SegmentFile.createFile(disk, start, nowNanos);
             addSegment(segment);
         }
         return write.batch() == null ? null : segment;
     }
 
-    private boolean isDueToRoll(Segment segment, Write write, long nowNanos) {
+    private boolean isDueToRoll(SegmentFile segment, Write write, long nowNanos) {
         return segment.getStart().afterSeqNo() < write.afterSeqNo()
                 && (write.batch() == null
                         || segment.getSizeBytes() >= segmentBytes
@@ -116,7 +116,7 @@ final class SegmentStore {
     /** Deletes the oldest segments that exceed a retention limit and hold no record after {@code floorSeqNo}. */
     void enforceRetention(long floorSeqNo, long nowNanos) {
         long sizeBytes = getSizeBytes();
-        for (Segment segment : listSealedSegments()) {
+        for (SegmentFile segment : listSealedSegments()) {
             boolean expired = sizeBytes > retentionBytes || nowNanos - segment.getModifiedNanos() > retentionNanos;
             if (!expired || segment.getLastSeqNo() > floorSeqNo) {
                 return;
@@ -129,11 +129,11 @@ final class SegmentStore {
 
     /** Truncates each segment on which a read has failed to its valid prefix. */
     void scanSuspectSegments() {
-        segments.values().stream().filter(Segment::isSuspect).forEach(Segment::scanFile);
+        segments.values().stream().filter(SegmentFile::isSuspect).forEach(SegmentFile::scanFile);
     }
 
     List<Batch> readBatches(long afterSeqNo) {
-        Segment segment = findSegment(afterSeqNo);
+        SegmentFile segment = findSegment(afterSeqNo);
         return segment == null || segment.isSuspect() ? List.of() : segment.readBatches(afterSeqNo);
     }
 
@@ -153,23 +153,23 @@ final class SegmentStore {
     }
 
     long getSizeBytes() {
-        return segments.values().stream().mapToLong(Segment::getSizeBytes).sum();
+        return segments.values().stream().mapToLong(SegmentFile::getSizeBytes).sum();
     }
 
     void closeFiles() {
-        segments.values().forEach(Segment::closeFile);
+        segments.values().forEach(SegmentFile::closeFile);
     }
 
-    private void addSegment(Segment segment) {
+    private void addSegment(SegmentFile segment) {
         segments.put(segment.getStart().afterSeqNo(), segment);
     }
 
-    private @Nullable Segment findSegment(long afterSeqNo) {
-        Map.Entry<Long, Segment> entry = segments.floorEntry(afterSeqNo);
+    private @Nullable SegmentFile findSegment(long afterSeqNo) {
+        Map.Entry<Long, SegmentFile> entry = segments.floorEntry(afterSeqNo);
         return entry == null ? null : entry.getValue();
     }
 
-    private Collection<Segment> listSealedSegments() {
+    private Collection<SegmentFile> listSealedSegments() {
         return segments.isEmpty()
                 ? List.of()
                 : segments.headMap(segments.lastKey()).values();

@@ -388,7 +388,7 @@ public final class ReadPointService implements RelayObserver {
         }
         Map<String, List<ReplicaStatus>> replicasByNode = replicas.getLiveReplicasByNode();
         replicasByNode.replaceAll((_, statuses) ->
-                statuses.stream().map(status -> status.abridgeTicks(point)).toList());
+                statuses.stream().map(status -> status.summarizeTicks(point)).toList());
         return new RegionStatus(
                 region,
                 context.node().name(),

@@ -44,7 +44,7 @@ public record ReplicaStatus(
     }
 
     /** Returns this status with only the oldest tick, the newest, and {@code point} if it is held. */
-    ReplicaStatus abridgeTicks(Tick point) {
+    ReplicaStatus summarizeTicks(Tick point) {
         return retainTicks(point::equals);
     }
 

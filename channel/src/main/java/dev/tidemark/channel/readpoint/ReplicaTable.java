@@ -80,8 +80,8 @@ final class ReplicaTable {
     }
 
     void discardExpiredEntries() {
-        reports.values().removeIf(received -> !isYoungerThan(received.nanoTime(), REPORT_RETENTION));
-        behindNanoTimes.values().removeIf(nanoTime -> !isYoungerThan(nanoTime, REJOIN_DELAY));
+        reports.values().removeIf(received -> !isWithinMaxAge(received.nanoTime(), REPORT_RETENTION));
+        behindNanoTimes.values().removeIf(nanoTime -> !isWithinMaxAge(nanoTime, REJOIN_DELAY));
         leadingSeqNos
                 .keySet()
                 .retainAll(streamReportedReplicas().map(ReplicaStatus::shard).collect(Collectors.toSet()));
@@ -128,7 +128,7 @@ final class ReplicaTable {
     /** Returns whether the point waits for {@code replica}. One that replays, or keeps falling behind, is not awaited. */
     boolean isKeepingUp(String node, ReplicaStatus replica) {
         Long behindNanoTime = behindNanoTimes.get(new ReplicaId(node, replica.shard()));
-        return !isBehind(replica) && (behindNanoTime == null || !isYoungerThan(behindNanoTime, REJOIN_DELAY));
+        return !isBehind(replica) && (behindNanoTime == null || !isWithinMaxAge(behindNanoTime, REJOIN_DELAY));
     }
 
     private boolean isBehind(ReplicaStatus replica) {
@@ -140,7 +140,7 @@ final class ReplicaTable {
 
     /** Returns the oldest position that a replica may replay from; 0 until every node has had time to report. */
     long getReplayFloorSeqNo(List<String> indexNodes) {
-        if (!reports.keySet().containsAll(indexNodes) && isYoungerThan(startNanoTime, REPORT_RETENTION)) {
+        if (!reports.keySet().containsAll(indexNodes) && isWithinMaxAge(startNanoTime, REPORT_RETENTION)) {
             return 0;
         }
         return streamReportedReplicas()
@@ -154,7 +154,7 @@ final class ReplicaTable {
         return reports.values().stream().flatMap(received -> received.report().replicas().stream());
     }
 
-    private boolean isYoungerThan(long nanoTime, Duration age) {
+    private boolean isWithinMaxAge(long nanoTime, Duration age) {
         return loop.getNanoTime() - nanoTime < age.toNanos();
     }
 }

@@ -2,7 +2,7 @@ package dev.tidemark.channel.stream;
 
 import java.time.Duration;
 
-/** Spaces the log messages about a lasting condition: by a second at first, then by a quarter of its age. Not thread-safe. */
+/** Spaces the log messages about a persistent condition: by a second at first, then by a quarter of its age. Not thread-safe. */
 public final class LogBackoff {
     private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(900).toNanos();
 

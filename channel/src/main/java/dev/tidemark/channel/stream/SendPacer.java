@@ -10,7 +10,7 @@ import java.time.Duration;
 final class SendPacer {
     private static final long TARGET_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
-    /** A backfill, TCP's own pacing or a busy host causes a shorter delay, although the link has room for the log. */
+    /** A backfill, TCP's own pacing or a busy host causes a shorter delay, although the link has capacity for the log. */
     private static final long SATURATED_DELAY_NANOS = Duration.ofMillis(150).toNanos();
 
     /** The time beyond a round trip in which TCP repairs a loss. Sending stops while the link is silent for longer. */

@@ -81,8 +81,8 @@ public final class ClusterConfigParser {
                         .createError("a log node must be in the home region [" + topology.homeRegion() + "]");
             }
         }
-        topology.findRoleShortage().ifPresent(shortage -> {
-            throw nodeList.createError(shortage);
+        topology.findUnmetRoleMinimum().ifPresent(unmetMinimum -> {
+            throw nodeList.createError(unmetMinimum);
         });
     }
 

@@ -6,7 +6,7 @@ import java.util.Locale;
 /** The stage of a node's departure from the cluster. */
 public enum NodeState {
     ACTIVE,
-    /** The leader is moving the node's duties to other nodes. */
+    /** The leader is moving the node's replicas and votes to other nodes. */
     DRAINING,
     /** The node has no duty left, so it is safe to stop and to remove. */
     DRAINED;

@@ -47,7 +47,7 @@ public record Topology(
                 .toList();
     }
 
-    /** Returns the nodes that may be given new duties of {@code role}. */
+    /** Returns the nodes that may be assigned further replicas or votes as {@code role}. */
     public List<String> listActiveNodes(String region, Role role) {
         return listNodes(region, role).stream()
                 .filter(node -> getState(node) == NodeState.ACTIVE)
@@ -82,7 +82,7 @@ public record Topology(
     }
 
     /** Describes the first role for which a region has too few active nodes. */
-    public Optional<String> findRoleShortage() {
+    public Optional<String> findUnmetRoleMinimum() {
         for (String region : listRegions()) {
             for (Role role : Role.values()) {
                 int minimum = getMinimumNodeCount(region, role);

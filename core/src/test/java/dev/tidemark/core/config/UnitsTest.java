@@ -37,7 +37,7 @@ class UnitsTest {
     }
 
     @Property
-    void parsesRatiosInBothSpellings(@ForAll @IntRange(max = 1_000) int permille) {
+    void parsesRatiosInBothFormats(@ForAll @IntRange(max = 1_000) int permille) {
         assertThat(Units.parseRatio(BigDecimal.valueOf(permille, 1) + "%"))
                 .isEqualTo(Units.parseRatio(BigDecimal.valueOf(permille, 3).toString()))
                 .isCloseTo(permille / 1_000.0, within(1e-12));

@@ -14,7 +14,7 @@ import net.jqwik.api.constraints.StringLength;
 import org.apache.lucene.geo.GeoUtils;
 
 class GeoPointTest {
-    private static final List<String> SPELLINGS = List.of(
+    private static final List<String> FORMATS = List.of(
             "{\"lat\":%1$s,\"lon\":%2$s}",
             "{\"lon\":\"%2$s\",\"lat\":\"%1$s\"}",
             "{\"type\":\"Point\",\"coordinates\":[%2$s,%1$s]}",
@@ -23,11 +23,11 @@ class GeoPointTest {
             "\"POINT (%2$s %1$s)\"");
 
     @Property
-    void parsesEverySpellingOfOnePoint(
+    void parsesEveryFormatOfOnePoint(
             @ForAll @DoubleRange(min = -90, max = 90) @Scale(7) double latitude,
             @ForAll @DoubleRange(min = -180, max = 180) @Scale(7) double longitude) {
-        assertThat(SPELLINGS)
-                .map(spelling -> String.format(Locale.ROOT, spelling, latitude, longitude))
+        assertThat(FORMATS)
+                .map(format -> String.format(Locale.ROOT, format, latitude, longitude))
                 .map(json -> GeoPoint.parsePoint(Json.MAPPER.readTree(json)))
                 .containsOnly(new GeoPoint(latitude, longitude));
     }

@@ -28,7 +28,7 @@ class LayoutsTest {
     }
 
     @Test
-    void normalizesEverySpellingOfSettingsAndFieldNames() {
+    void normalizesEveryFormOfSettingsAndFieldNames() {
         Layout nested = parseLayout("""
                 {'settings': {'index': {'number_of_shards': 3, 'sort': {'field': 'a.b'}}},
                  'mappings': {'properties': {'a': {'type': 'object', 'properties': {'b': {'type': 'long'}}}}}}""", null);

@@ -71,7 +71,7 @@ final class ReplicaRouter {
         for (int index = 0; index < shards.size(); index = assignedIndexes.nextClearBit(index)) {
             Holder holder = selectHolder(holders, index, assignedIndexes);
             if (holder == null) {
-                holder = guessHolder(session, shards.get(index), index, excludedNodes);
+                holder = selectFallbackHolder(session, shards.get(index), index, excludedNodes);
             }
             if (holder == null) {
                 return List.of();
@@ -121,7 +121,7 @@ final class ReplicaRouter {
     }
 
     /** The relays' knowledge trails the replicas, so a shard without a known holder may still have one. */
-    private @Nullable Holder guessHolder(
+    private @Nullable Holder selectFallbackHolder(
             ScatterSession session, ShardId shard, int shardIndex, List<NodeLoad> excludedNodes) {
         BitSet shardIndexes = new BitSet();
         shardIndexes.set(shardIndex);
@@ -142,7 +142,7 @@ final class ReplicaRouter {
     }
 
     /**
-     * Returns calls that duplicate a read and whose responses nobody waits for. They warm up and measure the nodes
+     * Returns calls that duplicate a read and whose responses are discarded. They warm up and measure the nodes
      * that are too slow to be chosen, one call at a time.
      */
     List<Assignment> assignProbes(ScatterSession session, List<Assignment> assignments) {

@@ -9,7 +9,7 @@ final class RetryBudget {
 
     private final AtomicInteger answerCount = new AtomicInteger(MAX_RETRY_COUNT * ANSWERS_PER_RETRY);
 
-    void depositAnswer() {
+    void recordResponse() {
         if (answerCount.get() < MAX_RETRY_COUNT * ANSWERS_PER_RETRY) {
             answerCount.incrementAndGet();
         }
@@ -20,7 +20,7 @@ final class RetryBudget {
     }
 
     /** May overdraw the budget. */
-    void withdrawCalls(int callCount) {
+    void chargeCalls(int callCount) {
         answerCount.addAndGet(-callCount * ANSWERS_PER_RETRY);
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that obtain one response for each of some shards, at one read point. A call that fails or is overdue is
- * replaced, once, by calls to replicas that have not been asked for its shards; whichever side answers first counts.
+ * replaced, once, by calls to replicas that have not been called for its shards; whichever side answers first counts.
  * The round fails as soon as a shard is left with only failed calls, or with calls to unresponsive nodes. Thread-safe.
  */
 final class ScatterRound<R> {
@@ -36,7 +36,7 @@ final class ScatterRound<R> {
         final NodeLoad node;
         final List<ShardId> shards;
         /** The nodes of this call and of the calls that it replaces. */
-        final List<NodeLoad> askedNodes;
+        final List<NodeLoad> calledNodes;
 
         final long startNanos;
         List<Call> replacements = List.of();
@@ -50,8 +50,8 @@ final class ScatterRound<R> {
         Call(ReplicaRouter.Assignment assignment, List<NodeLoad> replacedNodes, long nowNanos) {
             node = assignment.node();
             shards = assignment.shards();
-            askedNodes = new ArrayList<>(replacedNodes);
-            askedNodes.add(node);
+            calledNodes = new ArrayList<>(replacedNodes);
+            calledNodes.add(node);
             startNanos = nowNanos;
         }
     }
@@ -175,7 +175,7 @@ final class ScatterRound<R> {
         }
         if (call.replacements.isEmpty()) {
             call.replacements = createCalls(
-                    assignReplacements(call, failure, evaluation.nowNanos), call.askedNodes, evaluation.nowNanos);
+                    assignReplacements(call, failure, evaluation.nowNanos), call.calledNodes, evaluation.nowNanos);
             evaluation.unsentCalls.addAll(call.replacements);
         }
         evaluation.failure = null;
@@ -201,13 +201,13 @@ final class ScatterRound<R> {
             return List.of();
         }
         List<ReplicaRouter.Assignment> assignments =
-                session.router().assignShards(session, call.shards, call.askedNodes);
+                session.router().assignShards(session, call.shards, call.calledNodes);
         if (failure == null
                 && assignments.stream().anyMatch(assignment -> assignment.node().isOverloaded(nowNanos))) {
             return List.of();
         }
         if (addsLoad) {
-            session.retryBudget().withdrawCalls(assignments.size());
+            session.retryBudget().chargeCalls(assignments.size());
         }
         session.metrics().replacementCalls().increment(assignments.size());
         return assignments;

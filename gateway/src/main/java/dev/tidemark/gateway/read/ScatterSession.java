@@ -104,7 +104,7 @@ record ScatterSession(
                     node.finishCall(startNanos, nowNanos, NodeLoad.classifyOutcome(failure));
                     metrics.call().record(nowNanos - startNanos, TimeUnit.NANOSECONDS);
                     if (failure == null) {
-                        retryBudget.depositAnswer();
+                        retryBudget.recordResponse();
                     }
                 });
     }

@@ -168,7 +168,7 @@ final class VerifyPass {
         return failure instanceof ApiException error && error.getStatus() == status;
     }
 
-    /** Takes the responsive log nodes in turn, which spreads the scans. */
+    /** Selects the responsive log nodes round-robin, which spreads the scans. */
     private Address selectLogNode() {
         List<String> nodes = context.getTopology().listLogNodes();
         List<String> responsive =

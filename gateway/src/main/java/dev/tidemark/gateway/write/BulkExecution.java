@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Sends the items of one bulk to home in bounded pieces, one piece at a time, so that they execute in order. */
+/** Sends the items of one bulk to home in bounded sub-batches, one at a time, so that they execute in order. */
 final class BulkExecution {
-    private static final int MAX_PIECE_BYTES = 2 * 1024 * 1024;
-    private static final int MAX_PIECE_ITEMS = 2_000;
+    private static final int MAX_SUB_BATCH_BYTES = 2 * 1024 * 1024;
+    private static final int MAX_SUB_BATCH_ITEMS = 2_000;
 
     /** Formatting this many results costs less than waking a worker. */
     private static final int MAX_INLINE_ITEMS = 256;
@@ -46,43 +46,43 @@ final class BulkExecution {
 
     /** Returns one result for each item. */
     CompletableFuture<List<WriteResult>> sendRemainingItems() {
-        List<WriteOperation> piece = new ArrayList<>();
-        long pieceBytes = 0;
+        List<WriteOperation> subBatch = new ArrayList<>();
+        long subBatchBytes = 0;
         int end = results.size();
-        for (; end < items.size() && piece.size() < MAX_PIECE_ITEMS && pieceBytes < MAX_PIECE_BYTES; end++) {
+        for (; end < items.size() && subBatch.size() < MAX_SUB_BATCH_ITEMS && subBatchBytes < MAX_SUB_BATCH_BYTES; end++) {
             WriteItem item = items.get(end);
             if (item.error() == null && !stopped) {
                 WriteOperation operation = item.toOperation(request.getBody());
-                piece.add(operation);
-                pieceBytes += operation.body().length + operation.id().length();
+                subBatch.add(operation);
+                subBatchBytes += operation.body().length + operation.id().length();
             }
         }
-        int pieceEnd = end;
-        if (piece.isEmpty()) {
-            addResults(pieceEnd, List.of());
+        int subBatchEnd = end;
+        if (subBatch.isEmpty()) {
+            addResults(subBatchEnd, List.of());
             return CompletableFuture.completedFuture(results);
         }
         return forwarder
-                .sendOperations(piece, options)
+                .sendOperations(subBatch, options)
                 .thenComposeAsync(
-                        pieceResults -> {
-                            addResults(pieceEnd, pieceResults);
+                        subBatchResults -> {
+                            addResults(subBatchEnd, subBatchResults);
                             return sendRemainingItems();
                         },
-                        pieceEnd == items.size() && pieceEnd <= MAX_INLINE_ITEMS ? Runnable::run : workers);
+                        subBatchEnd == items.size() && subBatchEnd <= MAX_INLINE_ITEMS ? Runnable::run : workers);
     }
 
-    private void addResults(int pieceEnd, List<WriteResult> pieceResults) {
+    private void addResults(int subBatchEnd, List<WriteResult> subBatchResults) {
         int next = 0;
-        for (WriteItem item : items.subList(results.size(), pieceEnd)) {
+        for (WriteItem item : items.subList(results.size(), subBatchEnd)) {
             ApiError error = item.error();
             if (error != null) {
                 results.add(WriteResult.ofFailure(error));
             } else {
-                results.add(pieceResults.isEmpty() ? NOT_SENT : pieceResults.get(next++));
+                results.add(subBatchResults.isEmpty() ? NOT_SENT : subBatchResults.get(next++));
             }
         }
-        // A piece with an unknown outcome may still be on its way, and a later piece could overtake it.
-        stopped = request.isDisconnected() || pieceResults.stream().anyMatch(result -> result.getHttpStatus() >= 429);
+        // A sub-batch with an unknown outcome may still be in transit, and could execute after a later one.
+        stopped = request.isDisconnected() || subBatchResults.stream().anyMatch(result -> result.getHttpStatus() >= 429);
     }
 }

@@ -258,8 +258,8 @@ public final class MembershipEditor {
     }
 
     private static void checkRoles(Topology next, String refusal) {
-        next.findRoleShortage().ifPresent(shortage -> {
-            throw ApiException.illegalArgument(refusal + ": " + shortage);
+        next.findUnmetRoleMinimum().ifPresent(unmetMinimum -> {
+            throw ApiException.illegalArgument(refusal + ": " + unmetMinimum);
         });
     }
 

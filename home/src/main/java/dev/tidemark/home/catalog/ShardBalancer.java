@@ -190,11 +190,11 @@ final class ShardBalancer {
     }
 
     private void dropSurplusCopies(Placement placement, ShardId shard) {
-        Comparator<String> dispensableFirst = Comparator.<String, Boolean>comparing(activeNodes::contains)
+        Comparator<String> removalOrder = Comparator.<String, Boolean>comparing(activeNodes::contains)
                 .thenComparing(node -> isCurrent(node, shard))
                 .thenComparing(orderSources(placement));
         while (placement.getNodes(shard).size() > placement.copyCount()) {
-            removeCopy(placement, shard, Collections.min(placement.getNodes(shard), dispensableFirst));
+            removeCopy(placement, shard, Collections.min(placement.getNodes(shard), removalOrder));
         }
     }
 

@@ -98,7 +98,7 @@ public final class GuardedRpcType implements RpcType {
                     return guard.requestVote(server, request);
                 }
                 case InstallSnapshotRequestProto request -> guard.checkInstallSnapshot(request);
-                case StartLeaderElectionRequestProto request -> guard.checkAddressee(request.getServerRequest());
+                case StartLeaderElectionRequestProto request -> guard.checkRecipient(request.getServerRequest());
                 default -> throw new UnsupportedOperationException(method.getName() + " is not served");
             }
             return forwardCall(server, method, arguments);

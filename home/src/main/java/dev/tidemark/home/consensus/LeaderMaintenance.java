@@ -47,7 +47,7 @@ final class LeaderMaintenance {
 
     void checkLeadership(RatisMember member) {
         long lastLedTerm = driver.getLastLedTerm();
-        LeaderTerm led = driver.getLeaderTerm();
+        TermAppends led = driver.getLeaderTerm();
         if (led != null && !led.hasEnded()) {
             // Ratis's notification is lost if it comes just before the driver starts the term. And Ratis checks its
             // majority only while no entry is appended, so a cut-off leader would accept writes indefinitely.
@@ -69,14 +69,14 @@ final class LeaderMaintenance {
 
     /** Completes the accepted appends and hands leadership over, if this node leads. Blocks for a bounded time. */
     void transferLeadership(RatisMember member) {
-        LeaderTerm led = driver.getLeaderTerm();
+        TermAppends led = driver.getLeaderTerm();
         if (led != null) {
             awaitCompletion(led.drainAppends());
             awaitCompletion(member.resignLeadership());
         }
     }
 
-    private CompletableFuture<?> updateMembership(RatisMember member, LeaderTerm led) {
+    private CompletableFuture<?> updateMembership(RatisMember member, TermAppends led) {
         Topology topology = context.getTopology();
         List<String> logNodes = topology.listLogNodes();
         return StatusRound.pollNodes(context, incarnations, logNodes)
@@ -101,7 +101,7 @@ final class LeaderMaintenance {
     }
 
     private CompletableFuture<Boolean> changeMembers(
-            RatisMember member, LeaderTerm led, List<String> logNodes, StatusRound round) {
+            RatisMember member, TermAppends led, List<String> logNodes, StatusRound round) {
         List<MemberId> members = member.listStableMembers();
         Optional<List<MemberId>> change = MembershipPlanner.planChange(member.getIdentity(), members, logNodes, round);
         if (led.hasEnded() || members.isEmpty() || change.isEmpty()) {

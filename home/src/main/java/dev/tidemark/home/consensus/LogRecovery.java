@@ -231,7 +231,7 @@ final class LogRecovery {
             reported = reported.raiseTo(answer.term(), answer.lastPosition());
         }
         // In one round, a node can answer before it receives an entry or a vote, and the other holder after it has
-        // lost its disk. The next round hears the first node again.
+        // lost its disk. The next round polls the first node again.
         if (firstRoundFloors == null) {
             firstRoundFloors = reported;
             return;

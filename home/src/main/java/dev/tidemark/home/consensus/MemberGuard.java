@@ -45,7 +45,7 @@ final class MemberGuard {
     }
 
     /** Passes no further traffic. Ratis closes its log before its port. */
-    void expelMember() {
+    void blockTraffic() {
         floors = null;
     }
 
@@ -79,8 +79,8 @@ final class MemberGuard {
         }
     }
 
-    /** Ratis ignores the addressee, so a leader would count a new member's replies for the id that it replaces. */
-    Floors checkAddressee(RaftRpcRequestProto request) throws IOException {
+    /** Ratis ignores the recipient, so a leader would count a new member's replies for the id that it replaces. */
+    Floors checkRecipient(RaftRpcRequestProto request) throws IOException {
         if (!request.getReplyId().equals(peerId.toByteString())
                 || !request.getRaftGroupId().getId().equals(groupId.toByteString())) {
             throw new ServerNotReadyException(
@@ -90,7 +90,7 @@ final class MemberGuard {
     }
 
     void checkInstallSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        if (!checkAddressee(request.getServerRequest()).allowsLeader(request.getLeaderTerm())) {
+        if (!checkRecipient(request.getServerRequest()).allowsLeader(request.getLeaderTerm())) {
             throw new ServerNotReadyException(peerId + " knows a term after " + request.getLeaderTerm());
         }
     }
@@ -104,7 +104,7 @@ final class MemberGuard {
         if (request.getCandidateTerm() == VoteConnections.PROBE_TERM) {
             return RequestVoteReplyProto.getDefaultInstance();
         }
-        checkAddressee(request.getServerRequest());
+        checkRecipient(request.getServerRequest());
         checkCandidate(request);
         RequestVoteReplyProto reply = server.requestVote(request);
         if (reply.getServerReply().getSuccess()) {
@@ -115,7 +115,7 @@ final class MemberGuard {
 
     synchronized CompletableFuture<AppendEntriesReplyProto> appendEntries(
             RaftServer server, AppendEntriesRequestProto request) throws IOException {
-        Floors current = checkAddressee(request.getServerRequest());
+        Floors current = checkRecipient(request.getServerRequest());
         if (!current.allowsLeader(request.getLeaderTerm())) {
             return CompletableFuture.completedFuture(buildStaleLeaderReply(request, current.term()));
         }

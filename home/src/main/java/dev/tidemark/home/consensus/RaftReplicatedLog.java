@@ -83,10 +83,10 @@ public final class RaftReplicatedLog implements ReplicatedLog {
             throw new IllegalArgumentException(
                     "payload has " + payload.length + " bytes, expected at most " + MAX_PAYLOAD_BYTES);
         }
-        LeaderTerm led = driver.getLeaderTerm();
+        TermAppends led = driver.getLeaderTerm();
         if (led != null && led.getTerm() == term) {
             synchronized (appendLock) {
-                LeaderTerm.Append append = led.acceptAppend(payload);
+                TermAppends.Append append = led.acceptAppend(payload);
                 if (append != null) {
                     appendLoop.execute(() -> supervisor.findMember().ifPresent(member -> member.submitAppend(append)));
                     return append.result();

@@ -89,7 +89,7 @@ final class RatisConfiguration {
         Log.Appender.setBufferElementLimit(properties, 64);
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE.getSize() + 8));
         RaftServerConfigKeys.Write.setElementLimit(properties, MAX_PENDING_ENTRIES);
-        // Ratis rounds each pending entry up to a mebibyte. LeaderTerm enforces the real limit.
+        // Ratis rounds each pending entry up to a mebibyte. TermAppends enforces the real limit.
         RaftServerConfigKeys.Write.setByteLimit(
                 properties, SizeInBytes.valueOf(MAX_PENDING_BYTES + MAX_PENDING_ENTRIES * MEBIBYTE));
         // Whole segments are cached, and a cached barrier takes about ten times its size on disk.

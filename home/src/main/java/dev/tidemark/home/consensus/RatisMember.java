@@ -139,7 +139,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     }
 
     void closeServer() {
-        guard.expelMember();
+        guard.blockTraffic();
         RatisShutdown.closeServer(server, division);
     }
 
@@ -235,7 +235,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     }
 
     /** Puts {@code append} into the log, or ends its term. Calls must be serialized. */
-    void submitAppend(LeaderTerm.Append append) {
+    void submitAppend(TermAppends.Append append) {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(server.getId())

@@ -39,7 +39,7 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     /** Carries an append to {@link #preAppendTransaction}. */
-    record AppendMessage(LeaderTerm.Append append) implements Message {
+    record AppendMessage(TermAppends.Append append) implements Message {
         @Override
         public ByteString getContent() {
             return UnsafeByteOperations.unsafeWrap(append.payload());
@@ -84,7 +84,7 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Runs under the server's lock, so the term cannot change before the entry is in the log. */
     @Override
     public TransactionContext preAppendTransaction(TransactionContext transaction) throws IOException {
-        LeaderTerm.Append append =
+        TermAppends.Append append =
                 ((AppendMessage) transaction.getClientRequest().getMessage()).append();
         if (!append.owner().admitToLog(append, getInfo().getCurrentTerm())) {
             throw new StateMachineException(

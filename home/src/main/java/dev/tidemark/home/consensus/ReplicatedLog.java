@@ -20,7 +20,7 @@ public interface ReplicatedLog extends AutoCloseable {
     /**
      * Appends {@code payload}, which the caller must not modify afterwards. The future completes with the entry's
      * index once a majority has synced the entry and this node has applied it. The caller bounds the incomplete
-     * appends to 64 MiB and 4,096 entries; beyond twice that, the node gives up its leadership.
+     * appends to 64 MiB and 4,096 entries; beyond twice that, the node steps down.
      *
      * <p>By then this node has also applied every entry that any leader committed before the call, so an empty payload
      * is a barrier.

@@ -24,7 +24,7 @@ final class StateMachineDriver {
     private final Object checkpointLock = new Object();
 
     private volatile LogPosition appliedPosition;
-    private volatile @Nullable LeaderTerm leaderTerm;
+    private volatile @Nullable TermAppends leaderTerm;
     private volatile boolean suspended;
     private volatile boolean closed;
     private volatile long lastLedTerm;
@@ -53,7 +53,7 @@ final class StateMachineDriver {
     }
 
     @Nullable
-    LeaderTerm getLeaderTerm() {
+    TermAppends getLeaderTerm() {
         return leaderTerm;
     }
 
@@ -63,7 +63,7 @@ final class StateMachineDriver {
 
     /** Applies a committed entry; {@code appended} is false for the entries that Ratis writes itself. */
     synchronized void applyEntry(LogPosition position, byte[] payload, boolean appended) {
-        LeaderTerm led = leaderTerm;
+        TermAppends led = leaderTerm;
         if (led != null && position.term() != led.getTerm()) {
             led.endTerm();
         }
@@ -77,7 +77,7 @@ final class StateMachineDriver {
         appliedPosition = position;
         led = leaderTerm;
         if (led != null && appended) {
-            LeaderTerm.Append append = led.removeCommitted();
+            TermAppends.Append append = led.removeCommitted();
             commitLatency.record(System.nanoTime() - append.startNanos(), TimeUnit.NANOSECONDS);
             append.result().complete(position.index());
         }
@@ -86,7 +86,7 @@ final class StateMachineDriver {
     /** Starts {@code term}, whose first entry has been applied. A term is led at most once. */
     synchronized void startLeadership(long term) {
         if (term > lastLedTerm && !suspended && !closed) {
-            leaderTerm = new LeaderTerm(term);
+            leaderTerm = new TermAppends(term);
             lastLedTerm = term;
             LOG.info("leading term {}", term);
             invokeCallback(() -> stateMachine.onLeadershipGained(term));
@@ -94,7 +94,7 @@ final class StateMachineDriver {
     }
 
     /** Does not block. */
-    void endLeadership(@Nullable LeaderTerm led) {
+    void endLeadership(@Nullable TermAppends led) {
         if (led != null) {
             led.endTerm();
             callbackExecutor.execute(this::deliverLeadershipLoss);
@@ -102,7 +102,7 @@ final class StateMachineDriver {
     }
 
     synchronized void deliverLeadershipLoss() {
-        LeaderTerm led = leaderTerm;
+        TermAppends led = leaderTerm;
         if (led != null && led.hasEnded()) {
             leaderTerm = null;
             LOG.info("no longer leading term {}", led.getTerm());

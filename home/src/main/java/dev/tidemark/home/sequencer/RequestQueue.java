@@ -6,13 +6,13 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * The requests that have operations left to prepare. They take turns, so that a small request does not wait for all of
- * a large one. Confined to the event loop.
+ * The requests that have operations left to prepare. They are served round-robin, one quantum of operations at a time,
+ * so that a small request does not wait for all of a large one. Confined to the event loop.
  */
 final class RequestQueue {
-    static final int MAX_TURN_OPERATION_COUNT = 128;
-    private static final int SHORT_TURN_OPERATION_COUNT = 36;
-    static final int MAX_TURN_BYTES = 256 << 10;
+    static final int MAX_QUANTUM_OPERATION_COUNT = 128;
+    private static final int SHORT_QUANTUM_OPERATION_COUNT = 36;
+    static final int MAX_QUANTUM_BYTES = 256 << 10;
     private static final int LARGE_RECORD_BYTES = 4 << 10;
 
     private final Deque<PendingRequest> requests = new ArrayDeque<>();
@@ -30,22 +30,22 @@ final class RequestQueue {
         return requests.isEmpty();
     }
 
-    /** Returns about how many operations precede the first turn of a request that is added now. */
+    /** Returns about how many operations precede the first quantum of a request that is added now. */
     long getRoundOperationCount() {
         return roundOperationCount;
     }
 
     void addRequest(PendingRequest request) {
         requests.addLast(request);
-        roundOperationCount += getTurnOperationCount(request);
+        roundOperationCount += getQuantumOperationCount(request);
     }
 
     /**
-     * Shortens the turns of a request once {@code sequenced} has emitted far more than its size suggested, as a small
-     * update of a large document does, or is that much more work to index. Its items that are in slices are withdrawn, so that other requests do not wait
-     * for them.
+     * Shortens the quantum of a request if {@code recordBytes}, weighted by indexing cost, far exceeds the estimate for
+     * {@code sequenced}, as after a small update of a large document. The request's items that are in slices are
+     * withdrawn, so that other requests do not wait for them.
      */
-    void noteRecordBytes(Item sequenced, int recordBytes) {
+    void updateExpectedRecordBytes(Item sequenced, int recordBytes) {
         PendingRequest request = sequenced.request();
         if (recordBytes < LARGE_RECORD_BYTES
                 || recordBytes / 2 < sequenced.getExpectedRecordBytes()
@@ -54,7 +54,7 @@ final class RequestQueue {
         }
         if (request.getUntakenCount() > 0) {
             requests.remove(request);
-            roundOperationCount -= getTurnOperationCount(request);
+            roundOperationCount -= getQuantumOperationCount(request);
         }
         request.withdrawItemsAfter(sequenced, recordBytes);
         if (request.getUntakenCount() > 0) {
@@ -63,22 +63,22 @@ final class RequestQueue {
     }
 
     /**
-     * Takes whole turns for the next slice; none if every request has timed out. With {@code idleWorkers} the turns are
+     * Takes whole quanta for the next slice; none if every request has timed out. With {@code idleWorkers} the quanta are
      * short, so that several workers share a bulk.
      */
     Deque<Item> takeSlice(long nanoTime, boolean idleWorkers) {
-        int maxTurnCount = idleWorkers ? SHORT_TURN_OPERATION_COUNT : MAX_TURN_OPERATION_COUNT;
+        int maxOperationCount = idleWorkers ? SHORT_QUANTUM_OPERATION_COUNT : MAX_QUANTUM_OPERATION_COUNT;
         Deque<Item> items = new ArrayDeque<>();
         long sliceBytes = 0;
-        while (!requests.isEmpty() && items.size() < maxTurnCount / 2 && sliceBytes < MAX_TURN_BYTES / 2) {
+        while (!requests.isEmpty() && items.size() < maxOperationCount / 2 && sliceBytes < MAX_QUANTUM_BYTES / 2) {
             PendingRequest request = requests.removeFirst();
-            roundOperationCount -= getTurnOperationCount(request);
+            roundOperationCount -= getQuantumOperationCount(request);
             while (request.getUntakenCount() > 0 && nanoTime - request.getArrivalNanos() > timeoutNanos) {
                 request.markTimedOut();
                 onTimeout.accept(request.takeItem());
             }
-            long byteLimit = sliceBytes + MAX_TURN_BYTES;
-            for (int count = Math.min(request.getUntakenCount(), maxTurnCount);
+            long byteLimit = sliceBytes + MAX_QUANTUM_BYTES;
+            for (int count = Math.min(request.getUntakenCount(), maxOperationCount);
                     count > 0 && sliceBytes < byteLimit;
                     count--) {
                 items.addLast(request.takeItem());
@@ -91,7 +91,7 @@ final class RequestQueue {
         return items;
     }
 
-    private static int getTurnOperationCount(PendingRequest request) {
-        return Math.min(request.getUntakenCount(), MAX_TURN_OPERATION_COUNT);
+    private static int getQuantumOperationCount(PendingRequest request) {
+        return Math.min(request.getUntakenCount(), MAX_QUANTUM_OPERATION_COUNT);
     }
 }

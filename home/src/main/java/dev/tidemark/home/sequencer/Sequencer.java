@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts the writes of one term in order.
  *
- * <p>Queued requests take turns to fill slices, so that a small request does not wait for a large one. Workers resolve
+ * <p>Queued requests fill slices round-robin, so that a small request does not wait for a large one. Workers resolve
  * the slices speculatively and in parallel. The serial step takes them in order, resolves again only a write whose
  * document has changed since, and proposes the records. A request is answered when an entry that follows all of its
  * operations is committed, whether or not it emitted a record. Confined to the term's event loop.
@@ -42,8 +42,8 @@ public final class Sequencer {
     /** A prepared slice of updates to large documents holds about 2 MB. */
     private static final long HEAP_SLICE_COUNT = FixedPool.PREPARED_WRITES.getBytes() / (2 << 20);
 
-    /** A request is refused on arrival if it would wait for this part of the queue timeout before its first turn. */
-    private static final double MAX_FIRST_TURN_WAIT_RATIO = 0.25;
+    /** A request is refused on arrival if it would wait for this part of the queue timeout for its first quantum. */
+    private static final double MAX_FIRST_QUANTUM_WAIT_RATIO = 0.25;
 
     private static final WriteResult EXPIRED_RESULT = WriteResult.ofFailure(
             ApiException.rejected("the write was not admitted within its [timeout]; retry with backoff")
@@ -55,7 +55,7 @@ public final class Sequencer {
         final long expectedBytes;
         WritePreparer.@Nullable PreparedWrites prepared;
 
-        /** The store's position when the worker was asked; its lookups see at least this. */
+        /** The store's position when the slice was submitted; the worker's lookups see at least this. */
         long readableSeqNo;
 
         Slice(Deque<Item> items) {
@@ -127,7 +127,7 @@ public final class Sequencer {
                     + " bytes of pending writes, and its limit is " + MAX_PENDING_BYTES + "; retry with backoff");
         }
         double rateLimit = flowControl.getExpectedRate();
-        if (queue.getRoundOperationCount() / rateLimit * 1_000 > queueTimeout.toMillis() * MAX_FIRST_TURN_WAIT_RATIO) {
+        if (queue.getRoundOperationCount() / rateLimit * 1_000 > queueTimeout.toMillis() * MAX_FIRST_QUANTUM_WAIT_RATIO) {
             throw ApiException.rejected("flow control admits " + Math.round(rateLimit) + " writes per second, and "
                     + queue.getRoundOperationCount() + " writes are ahead of this request; retry with backoff");
         }
@@ -149,7 +149,7 @@ public final class Sequencer {
         long maxSliceCount = computeMaxSliceCount();
         while (!queue.isEmpty()
                 && slices.size() < maxSliceCount
-                && sliceBytes < 2L * term.workerCount() * RequestQueue.MAX_TURN_BYTES) {
+                && sliceBytes < 2L * term.workerCount() * RequestQueue.MAX_QUANTUM_BYTES) {
             Slice slice = new Slice(queue.takeSlice(term.loop().getNanoTime(), slices.size() < term.workerCount()));
             if (!slice.items.isEmpty()) {
                 slices.addLast(slice);
@@ -165,7 +165,7 @@ public final class Sequencer {
      */
     private long computeMaxSliceCount() {
         double admittedSliceCount =
-                flowControl.getExpectedRate() * MAX_SLICED_SECONDS / RequestQueue.MAX_TURN_OPERATION_COUNT;
+                flowControl.getExpectedRate() * MAX_SLICED_SECONDS / RequestQueue.MAX_QUANTUM_OPERATION_COUNT;
         return Math.clamp(
                 Math.min((long) admittedSliceCount, HEAP_SLICE_COUNT),
                 2L * term.workerCount(),
@@ -263,7 +263,7 @@ public final class Sequencer {
                 WriteResult result = new WriteResult(change.outcome(), record.version(), record.seqNo(), null);
                 item.request().addToReceipt(item.index(), result, proposer);
                 proposer.proposeDocument(record, change.delta(), recordBytes, cost);
-                queue.noteRecordBytes(item, change.weightedBytes());
+                queue.updateExpectedRecordBytes(item, change.weightedBytes());
                 completeItem(item, result);
             }
         }

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Writes updates to the store on its own threads, so that acknowledgements and the channel do not wait for RocksDB
- * while the bounded queue has room. Updates are grouped, the groups are encoded in parallel, and one thread writes them
+ * while the bounded queue is not full. Updates are grouped, the groups are encoded in parallel, and one thread writes them
  * in order. Thread-safe for one submitting thread at a time.
  */
 public final class StoreWriter implements AutoCloseable {

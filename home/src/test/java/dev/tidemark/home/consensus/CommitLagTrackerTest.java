@@ -31,7 +31,7 @@ class CommitLagTrackerTest {
     }
 
     @Test
-    void followerThatHearsNoLeaderStopsBeingCurrent() {
+    void followerWithoutHeartbeatsStopsBeingCurrent() {
         LeaderCommit last = new LeaderCommit(7, 0);
 
         assertThat(tracker.pollCurrent(last, 7, Duration.ofSeconds(1).toNanos()))

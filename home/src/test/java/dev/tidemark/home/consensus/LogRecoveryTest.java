@@ -57,7 +57,7 @@ class LogRecoveryTest {
     }
 
     @Property(tries = 20, seed = SEED)
-    void hearsEveryMemberTwice(@ForAll long seed) {
+    void pollsEveryMemberTwice(@ForAll long seed) {
         Scenario scenario = new Scenario(seed, 3);
         scenario.reportMember(0, Activity.INACTIVE, 1, new LogPosition(1, 5));
         scenario.reportMember(1, Activity.INACTIVE, 1, new LogPosition(1, 5));

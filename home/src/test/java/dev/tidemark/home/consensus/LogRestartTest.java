@@ -30,25 +30,25 @@ class LogRestartTest {
             cluster.hasWitnesses = hasWitnesses;
             cluster.startAll();
             cluster.assertConverged();
-            String forgetful = cluster.listFollowers().get(0);
+            String revertedFollower = cluster.listFollowers().get(0);
             String lagging = cluster.listFollowers().get(1);
-            cluster.copyDisk(forgetful, "backup");
+            cluster.copyDisk(revertedFollower, "backup");
             cluster.isolateNode(lagging);
             cluster.writeValues(100, 8);
             String holder = cluster.listNodes().stream()
                     .map(Node::name)
-                    .filter(name -> !name.equals(forgetful) && !name.equals(lagging))
+                    .filter(name -> !name.equals(revertedFollower) && !name.equals(lagging))
                     .findFirst()
                     .orElseThrow();
 
-            cluster.killNode(forgetful);
+            cluster.killNode(revertedFollower);
             cluster.killNode(holder);
-            cluster.copyDisk("backup", forgetful);
+            cluster.copyDisk("backup", revertedFollower);
             if (wiped) {
-                cluster.wipeDisk(forgetful);
+                cluster.wipeDisk(revertedFollower);
             }
             cluster.healPartition();
-            Node restarted = cluster.startNode(forgetful);
+            Node restarted = cluster.startNode(revertedFollower);
             assertRemainsTrue(
                     () -> cluster.findLeader().isEmpty() && !restarted.log().isRecovered());
 

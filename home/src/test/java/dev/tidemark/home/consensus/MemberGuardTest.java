@@ -96,10 +96,10 @@ class MemberGuardTest {
                 .build();
     }
 
-    private static AppendEntriesRequestProto createAppend(String addressee, long term) {
+    private static AppendEntriesRequestProto createAppend(String recipient, long term) {
         return AppendEntriesRequestProto.newBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setReplyId(RaftPeerId.valueOf(addressee).toByteString())
+                        .setReplyId(RaftPeerId.valueOf(recipient).toByteString())
                         .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
                 .setLeaderTerm(term)
                 .setLeaderCommit(50)

@@ -31,7 +31,7 @@ class SourceMergerTest {
             {"o":{"x":1}}              | {"o":{}}        | {"o":{"x":1}}                 | false
             { }                        | { }             | {}                            | false
             """)
-    void keepsSpellingsAndOrder(String source, String patch, String expected, boolean changed) {
+    void keepsLiteralsAndOrder(String source, String patch, String expected, boolean changed) {
         SourceMerger.Merged merged = SourceMerger.mergeSource(source.getBytes(UTF_8), patch.getBytes(UTF_8));
 
         assertThat(new String(merged.source(), UTF_8)).isEqualTo(expected);

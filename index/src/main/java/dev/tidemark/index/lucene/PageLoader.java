@@ -20,12 +20,12 @@ public final class PageLoader {
     public static final Duration SAMPLING_INTERVAL = Duration.ofMillis(500);
 
     /** Loading costs a system call, so it stops after this many samples without a disk read. */
-    private static final int QUIET_SAMPLE_COUNT = 20;
+    private static final int IDLE_SAMPLE_COUNT = 20;
 
     /** Linux's default readahead of one page fault. Writing files reads less than this, of file system metadata. */
     private static final long MIN_ACTIVE_SAMPLE_BYTES = 128 << 10;
 
-    private static volatile int quietSampleCount;
+    private static volatile int idleSampleCount;
     private static volatile long previousReadBytes;
 
     /** A period is 64 epochs: 0.64 s while searches arrive. A block that was read in the last two counts as cached. */
@@ -47,10 +47,10 @@ public final class PageLoader {
 
     /** Takes one sample of the bytes that this process has read from a disk. While they are unknown, blocks are loaded. */
     public static void observeDiskReads(OptionalLong readBytes) {
-        boolean quiet = readBytes.isPresent() && readBytes.getAsLong() - previousReadBytes < MIN_ACTIVE_SAMPLE_BYTES;
+        boolean idle = readBytes.isPresent() && readBytes.getAsLong() - previousReadBytes < MIN_ACTIVE_SAMPLE_BYTES;
         previousReadBytes = readBytes.orElse(0);
-        int nextCount = Math.min(quietSampleCount + 1, QUIET_SAMPLE_COUNT);
-        quietSampleCount = quiet ? nextCount : 0;
+        int nextCount = Math.min(idleSampleCount + 1, IDLE_SAMPLE_COUNT);
+        idleSampleCount = idle ? nextCount : 0;
     }
 
     /**
@@ -58,7 +58,7 @@ public final class PageLoader {
      * them.
      */
     boolean loadBlocks(int startBlock, int endBlock, int epoch) {
-        if (quietSampleCount == QUIET_SAMPLE_COUNT) {
+        if (idleSampleCount == IDLE_SAMPLE_COUNT) {
             return false;
         }
         short period = (short) ((epoch >>> PERIOD_SHIFT) + RECENT_PERIOD_COUNT);

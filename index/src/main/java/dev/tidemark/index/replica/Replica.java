@@ -67,7 +67,7 @@ final class Replica {
     private final NavigableSet<Long> uncommittedExactSeqNos = new TreeSet<>();
 
     private @Nullable PointReplay pointReplay;
-    private boolean pointReplayOvertaken;
+    private boolean replayedPointMissing;
     private boolean loaded;
     private boolean caughtUp;
 
@@ -243,11 +243,11 @@ final class Replica {
     private void maybeReplayPoint(RegionSnapshot region) {
         long pointSeqNo = region.getPointSeqNo();
         if (pointReplay != null && pointReplay.getPointSeqNo() != pointSeqNo) {
-            pointReplayOvertaken = !heldTicks.containsTick(pointReplay.getPointSeqNo());
+            replayedPointMissing = !heldTicks.containsTick(pointReplay.getPointSeqNo());
             pointReplay.stop();
             pointReplay = null;
         }
-        pointReplayOvertaken &= !heldTicks.containsTick(pointSeqNo);
+        replayedPointMissing &= !heldTicks.containsTick(pointSeqNo);
         StreamPosition position = feed.findPosition().orElse(null);
         if (pointReplay != null
                 || position == null
@@ -258,7 +258,7 @@ final class Replica {
             return;
         }
         // A point that moves before it is reopened makes the replay useless, and its cost delays whatever is behind.
-        if ((pointReplayOvertaken || region.isPointHeldByPeer(shard))
+        if ((replayedPointMissing || region.isPointHeldByPeer(shard))
                 && !host.getPointHistory().isUnchangedFor(REDUNDANT_POINT_REPLAY_DELAY)) {
             return;
         }

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Divides the cores of an index node among the {@link WorkClass}es (I7). It is cooperative: long loops call {@link
- * #yieldCpu}, where a task of a yielding class gives up its core after each quantum. All threads keep the kernel's
+ * #yieldCpu}, where a task of a yielding class releases its core after each quantum. All threads keep the kernel's
  * normal priority, so none starves while it holds a lock that another shard needs, and a running task changes its class
  * at a cutover. See journal/cpu-scheduler.md. Thread-safe.
  */

@@ -24,7 +24,7 @@ class DiskBudgetTest {
     }
 
     @Test
-    void largestMergesTakeTurnsAndSmallerOnesPass() throws IOException {
+    void largestMergesRunSeriallyWithoutBlockingSmallerOnes() throws IOException {
         freeBytes = 1L << 40;
         DiskBudget.Reservation reservation = reserveBytes(1L << 30);
         assertThat(startsAtOnce(1L << 30)).isFalse();

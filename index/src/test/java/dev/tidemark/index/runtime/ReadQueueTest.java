@@ -83,7 +83,7 @@ class ReadQueueTest {
     }
 
     @Test
-    void shedsTheOldestFirstRoundsOfALastingBacklogAndRunsLaterRoundsFirst() {
+    void shedsTheOldestFirstRoundsOfAPersistentBacklogAndRunsLaterRoundsFirst() {
         Semaphore permits = new Semaphore(0);
         submitBlockedRead(permits);
         submitBlockedRead(permits);

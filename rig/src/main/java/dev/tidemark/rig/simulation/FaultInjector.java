@@ -76,7 +76,7 @@ final class FaultInjector {
             case REGION_OUTAGE -> scheduleUndo(2, partitions.addPartition(region, cluster.listNodes(), false));
             case REGION_POWER_LOSS -> region.forEach(diskFaults::cutPower);
             case ISOLATED_POWER_LOSS -> injectIsolatedPowerLoss(node.getSpec().region());
-            case MESSAGE_FAULTS -> disturbMessages();
+            case MESSAGE_FAULTS -> injectMessageFaults();
             case LEADER_CHANGE -> cluster.getLogGroup().deposeLeader();
             case IDLE_HOME -> workload.setWriting(!workload.isWriting());
             case HOME_REBUILD -> beginRebuild("home");
@@ -122,7 +122,7 @@ final class FaultInjector {
         scheduleUndo(2, partitions.addRandomPartition(first, second, random));
     }
 
-    private void disturbMessages() {
+    private void injectMessageFaults() {
         cluster.getNetwork()
                 .setMaxReorderDelay(Duration.ofMillis(Scenario.selectElement(random, List.of(30, 300, 3_000))));
         cluster.getNetwork()

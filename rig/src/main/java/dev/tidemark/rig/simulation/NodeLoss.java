@@ -133,7 +133,7 @@ final class NodeLoss {
         Map<String, NodeState> states = new TreeMap<>(topology.nodeStates());
         states.put(node, NodeState.DRAINING);
         return new Topology(topology.homeRegion(), topology.nodes(), states, topology.votingSets())
-                .findRoleShortage()
+                .findUnmetRoleMinimum()
                 .isEmpty();
     }
 

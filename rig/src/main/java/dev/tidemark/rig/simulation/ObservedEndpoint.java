@@ -18,13 +18,13 @@ import java.util.function.BiFunction;
 final class ObservedEndpoint implements Endpoint {
     private static final long MAX_DETECTION_DELAY_NANOS = Duration.ofMillis(400).toNanos();
 
-    private record Verdict(boolean responsive, long expiryNanos) {}
+    private record CachedLiveness(boolean responsive, long expiryNanos) {}
 
     private final Endpoint delegate;
     private final Simulation simulation;
     private final Defect defect;
     private final Checkers checkers;
-    private final Map<String, Verdict> verdicts = new HashMap<>();
+    private final Map<String, CachedLiveness> livenessByNode = new HashMap<>();
 
     ObservedEndpoint(Endpoint delegate, SimulatedCluster cluster) {
         this.delegate = delegate;
@@ -74,13 +74,13 @@ final class ObservedEndpoint implements Endpoint {
 
     @Override
     public boolean isResponsive(String node) {
-        Verdict verdict = verdicts.get(node);
-        if (verdict == null || verdict.expiryNanos() <= simulation.getNanoTime()) {
-            verdict = new Verdict(
+        CachedLiveness liveness = livenessByNode.get(node);
+        if (liveness == null || liveness.expiryNanos() <= simulation.getNanoTime()) {
+            liveness = new CachedLiveness(
                     delegate.isResponsive(node),
                     simulation.getNanoTime() + simulation.getRandom().nextLong(MAX_DETECTION_DELAY_NANOS));
-            verdicts.put(node, verdict);
+            livenessByNode.put(node, liveness);
         }
-        return verdict.responsive();
+        return liveness.responsive();
     }
 }

@@ -19,7 +19,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     /** Bytes that are due within this time are delivered together, which saves timers and system calls. */
     private static final long TIMER_SLACK_NANOS = 500_000;
 
-    /** A cut link keeps reading this much, so that it notices a sender that gives up. */
+    /** A cut link keeps reading this much, so that it detects that the sender has closed the connection. */
     private static final long MAX_BYTES_DURING_CUT = 64 << 10;
 
     private record Chunk(ByteBuf bytes, long arrivalNanos) {}

@@ -27,7 +27,7 @@ public final class WriteGenerator {
     private final double singleProbability;
     private final double requestsPerSecond;
     private int kindIndex;
-    private int vacantRank = NO_RANK;
+    private int freeRank = NO_RANK;
     private int nextSlot;
     private int nextRevision;
 
@@ -85,15 +85,15 @@ public final class WriteGenerator {
             int rank;
             do {
                 rank = rankSampler.sampleRank(random);
-            } while (rank == vacantRank);
+            } while (rank == freeRank);
             return new Write(kind, slotsByRank[rank], nextRevision++);
         }
-        if (vacantRank == NO_RANK) {
-            vacantRank = random.nextInt(slotsByRank.length);
-            return new Write(Write.Kind.DELETE, slotsByRank[vacantRank], nextRevision++);
+        if (freeRank == NO_RANK) {
+            freeRank = random.nextInt(slotsByRank.length);
+            return new Write(Write.Kind.DELETE, slotsByRank[freeRank], nextRevision++);
         }
-        slotsByRank[vacantRank] = nextSlot;
-        vacantRank = NO_RANK;
+        slotsByRank[freeRank] = nextSlot;
+        freeRank = NO_RANK;
         return new Write(Write.Kind.CREATE, nextSlot++, nextRevision++);
     }
 }

@@ -16,9 +16,9 @@ import org.slf4j.LoggerFactory;
  * One file of consecutive batches. Its index covers only synced bytes, so a failed append changes nothing that a
  * reader can see. Calls block. Reads are thread-safe; one thread at a time may modify it.
  */
-final class Segment {
+final class SegmentFile {
     static final String FILE_SUFFIX = ".segment";
-    private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
     private static final int INDEX_FORMAT_VERSION = 1;
     private static final int INDEX_INTERVAL_BYTES = 64 << 10;
     private static final int READ_BYTES = 512 << 10;
@@ -59,7 +59,7 @@ final class Segment {
     private long modifiedNanos;
     private boolean indexSaved;
 
-    private Segment(Disk disk, String name, Disk.AppendFile file, StartPoint start, int headerBytes, long nowNanos) {
+    private SegmentFile(Disk disk, String name, Disk.AppendFile file, StartPoint start, int headerBytes, long nowNanos) {
         this.disk = disk;
         this.name = name;
         this.file = file;
@@ -70,15 +70,15 @@ final class Segment {
         this.modifiedNanos = nowNanos;
     }
 
-    static Segment createFile(Disk disk, StartPoint start, long nowNanos) {
+    static SegmentFile createFile(Disk disk, StartPoint start, long nowNanos) {
         String name = String.format(Locale.ROOT, "%020d%s", start.afterSeqNo(), FILE_SUFFIX);
         byte[] header = SegmentCodec.encodeHeader(start);
         disk.replaceFile(name, header);
-        return new Segment(disk, name, disk.openFile(name), start, header.length, nowNanos);
+        return new SegmentFile(disk, name, disk.openFile(name), start, header.length, nowNanos);
     }
 
     /** Opens the file with an empty index, or deletes it if its header is corrupt. */
-    static Optional<Segment> openFile(Disk disk, String name, long nowNanos) {
+    static Optional<SegmentFile> openFile(Disk disk, String name, long nowNanos) {
         Disk.AppendFile file = disk.openFile(name);
         ByteBuffer block = readBlock(file, 0, file.getSize(), HEADER_READ_BYTES);
         ByteBuffer header = SegmentCodec.readEntry(block);
@@ -90,7 +90,7 @@ final class Segment {
             return Optional.empty();
         }
         StartPoint start = SegmentCodec.decodeHeader(header, disk.describeFile(name));
-        return Optional.of(new Segment(disk, name, file, start, block.position(), nowNanos));
+        return Optional.of(new SegmentFile(disk, name, file, start, block.position(), nowNanos));
     }
 
     StartPoint getStart() {

@@ -7,9 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The incomplete appends of one term that this node leads, in log order. Thread-safe. */
-final class LeaderTerm {
+final class TermAppends {
     /** One append. {@code sequence} numbers the appends of the term from 1. */
-    record Append(LeaderTerm owner, long sequence, byte[] payload, long startNanos, CompletableFuture<Long> result) {}
+    record Append(TermAppends owner, long sequence, byte[] payload, long startNanos, CompletableFuture<Long> result) {}
 
     private final long term;
     private final Queue<Append> appends = new ArrayDeque<>();
@@ -19,7 +19,7 @@ final class LeaderTerm {
     private boolean draining;
     private volatile boolean ended;
 
-    LeaderTerm(long term) {
+    TermAppends(long term) {
         this.term = term;
     }
 

@@ -9,7 +9,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Compares the value that each named date format gives to each combination of a date, a time and a zone. */
-public final class DateSpellings {
+public final class DateFormatVariants {
     private static final List<String> FORMATS = Stream.concat(
                     Stream.of(
                             "basic_date",
@@ -57,7 +57,7 @@ public final class DateSpellings {
             new Rule(Outcome.ONLY_TIDEMARK_ACCEPTS, "date_time", ".*(Paris|7[Z+].*)"),
             new Rule(Outcome.ONLY_TIDEMARK_ACCEPTS, "date_hour_minute_second_millis", ".*\\.\\d{4,}"));
 
-    private DateSpellings() {}
+    private DateFormatVariants() {}
 
     public static void compareSpellings(ServerPair servers) throws IOException {
         ObjectNode fields = createObject();
