@@ -9,8 +9,11 @@ import org.junit.jupiter.api.Test;
 
 /** Checks the dependencies between the packages of the main code. The poms check those between modules. */
 class PackageDependencyTest {
-    private static final String TEST_CLASS_DIRECTORY =
-            PackageDependencyTest.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    private static final String TEST_CLASS_DIRECTORY = PackageDependencyTest.class
+            .getProtectionDomain()
+            .getCodeSource()
+            .getLocation()
+            .getPath();
     private static final JavaClasses MAIN_CLASSES = new ClassFileImporter()
             .withImportOption(location -> !location.contains(TEST_CLASS_DIRECTORY))
             .importPackages("dev.tidemark");

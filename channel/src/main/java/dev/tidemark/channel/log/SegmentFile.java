@@ -59,7 +59,8 @@ final class SegmentFile {
     private long modifiedNanos;
     private boolean indexSaved;
 
-    private SegmentFile(Disk disk, String name, Disk.AppendFile file, StartPoint start, int headerBytes, long nowNanos) {
+    private SegmentFile(
+            Disk disk, String name, Disk.AppendFile file, StartPoint start, int headerBytes, long nowNanos) {
         this.disk = disk;
         this.name = name;
         this.file = file;

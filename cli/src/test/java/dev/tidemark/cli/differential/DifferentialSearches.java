@@ -109,34 +109,8 @@ public record DifferentialSearches(RandomJson random, DifferentialDocuments docu
                         "terms",
                         createObject(
                                 field, random.createList(1, 4, () -> documents.createValue(field)), "boost", boost));
-            case 2 ->
-                createObject(
-                        "range",
-                        createObject(
-                                field,
-                                createObject(
-                                        random.pickOne("gt", "gte"),
-                                        random.maybe(70, value),
-                                        random.pickOne("lt", "lte"),
-                                        random.maybe(70, documents.createValue(field)),
-                                        "boost",
-                                        boost)));
-            case 3 ->
-                createObject(
-                        "range",
-                        createObject(
-                                "created",
-                                createObject(
-                                        random.pickOne("gt", "gte", "lt", "lte"),
-                                        random.pickOne(
-                                                "2024-06-15",
-                                                "2024-06",
-                                                "2024-06-15T10",
-                                                "2024-03-31||+1M/d",
-                                                "2024-07-04T05:00||-2w/w",
-                                                "2024-05-05||/M"),
-                                        "time_zone",
-                                        random.maybe(40, random.pickOne("+05:30", "America/New_York")))));
+            case 2 -> createRangeQuery(field, value, boost);
+            case 3 -> createDateRangeQuery();
             case 4 ->
                 createObject(
                         "prefix",
@@ -158,40 +132,9 @@ public record DifferentialSearches(RandomJson random, DifferentialDocuments docu
                         createObject(
                                 "ids",
                                 createObject("values", random.createList(1, 5, () -> "" + random.nextInt(3500)))));
-            case 7 ->
-                createObject(
-                        "geo_distance",
-                        createObject(
-                                "distance",
-                                random.pickOne("40km", "70mi", 25_000, "90000m"),
-                                "location",
-                                documents.createPoint(),
-                                "boost",
-                                boost));
-            case 8 ->
-                createObject(
-                        "match_phrase",
-                        createObject(
-                                random.pickOne(TEXT_FIELDS),
-                                createObject(
-                                        "query",
-                                        documents.createText(3),
-                                        "slop",
-                                        random.maybe(40, random.nextInt(4)))));
-            case 9 ->
-                createObject(
-                        "multi_match",
-                        createMatchParameters()
-                                .setAll(createObject(
-                                        "fields",
-                                                random.pickOne(
-                                                        List.of("title^2", "description"),
-                                                        List.of("title.english", "title.chain^3", "brand"),
-                                                        List.of("title.*")),
-                                        "type",
-                                                random.maybe(
-                                                        70, random.pickOne("best_fields", "most_fields", "phrase")),
-                                        "tie_breaker", random.maybe(30, 0.25))));
+            case 7 -> createDistanceQuery(boost);
+            case 8 -> createPhraseQuery();
+            case 9 -> createMultiMatchQuery();
             case 10, 11 ->
                 createObject(
                         "match",
@@ -199,17 +142,86 @@ public record DifferentialSearches(RandomJson random, DifferentialDocuments docu
                                 random.pickOne(TEXT_FIELDS),
                                 random.pickOne(documents.createText(3), createMatchParameters())));
             case 12 -> createObject("constant_score", createObject("filter", createQuery(depth - 1), "boost", boost));
-            default ->
-                createObject(
-                        "bool",
-                        createObject(
-                                "must", random.maybe(50, createQuery(depth - 1)),
-                                "filter", random.maybe(35, random.createList(0, 2, () -> createQuery(depth - 1))),
-                                "should", random.maybe(50, random.createList(1, 4, () -> createQuery(depth - 1))),
-                                "must_not", random.maybe(30, createQuery(depth - 1)),
-                                "minimum_should_match", random.maybe(20, random.pickOne(1, 2, "-1", "50%")),
-                                "boost", boost));
+            default -> createBooleanQuery(depth, boost);
         };
+    }
+
+    private ObjectNode createRangeQuery(String field, Object value, Object boost) {
+        return createObject(
+                "range",
+                createObject(
+                        field,
+                        createObject(
+                                random.pickOne("gt", "gte"),
+                                random.maybe(70, value),
+                                random.pickOne("lt", "lte"),
+                                random.maybe(70, documents.createValue(field)),
+                                "boost",
+                                boost)));
+    }
+
+    private ObjectNode createDateRangeQuery() {
+        return createObject(
+                "range",
+                createObject(
+                        "created",
+                        createObject(
+                                random.pickOne("gt", "gte", "lt", "lte"),
+                                random.pickOne(
+                                        "2024-06-15",
+                                        "2024-06",
+                                        "2024-06-15T10",
+                                        "2024-03-31||+1M/d",
+                                        "2024-07-04T05:00||-2w/w",
+                                        "2024-05-05||/M"),
+                                "time_zone",
+                                random.maybe(40, random.pickOne("+05:30", "America/New_York")))));
+    }
+
+    private ObjectNode createDistanceQuery(Object boost) {
+        return createObject(
+                "geo_distance",
+                createObject(
+                        "distance",
+                        random.pickOne("40km", "70mi", 25_000, "90000m"),
+                        "location",
+                        documents.createPoint(),
+                        "boost",
+                        boost));
+    }
+
+    private ObjectNode createPhraseQuery() {
+        return createObject(
+                "match_phrase",
+                createObject(
+                        random.pickOne(TEXT_FIELDS),
+                        createObject("query", documents.createText(3), "slop", random.maybe(40, random.nextInt(4)))));
+    }
+
+    private ObjectNode createMultiMatchQuery() {
+        return createObject(
+                "multi_match",
+                createMatchParameters()
+                        .setAll(createObject(
+                                "fields",
+                                        random.pickOne(
+                                                List.of("title^2", "description"),
+                                                List.of("title.english", "title.chain^3", "brand"),
+                                                List.of("title.*")),
+                                "type", random.maybe(70, random.pickOne("best_fields", "most_fields", "phrase")),
+                                "tie_breaker", random.maybe(30, 0.25))));
+    }
+
+    private ObjectNode createBooleanQuery(int depth, Object boost) {
+        return createObject(
+                "bool",
+                createObject(
+                        "must", random.maybe(50, createQuery(depth - 1)),
+                        "filter", random.maybe(35, random.createList(0, 2, () -> createQuery(depth - 1))),
+                        "should", random.maybe(50, random.createList(1, 4, () -> createQuery(depth - 1))),
+                        "must_not", random.maybe(30, createQuery(depth - 1)),
+                        "minimum_should_match", random.maybe(20, random.pickOne(1, 2, "-1", "50%")),
+                        "boost", boost));
     }
 
     private ObjectNode createMatchParameters() {

@@ -49,7 +49,9 @@ final class BulkExecution {
         List<WriteOperation> subBatch = new ArrayList<>();
         long subBatchBytes = 0;
         int end = results.size();
-        for (; end < items.size() && subBatch.size() < MAX_SUB_BATCH_ITEMS && subBatchBytes < MAX_SUB_BATCH_BYTES; end++) {
+        for (;
+                end < items.size() && subBatch.size() < MAX_SUB_BATCH_ITEMS && subBatchBytes < MAX_SUB_BATCH_BYTES;
+                end++) {
             WriteItem item = items.get(end);
             if (item.error() == null && !stopped) {
                 WriteOperation operation = item.toOperation(request.getBody());
@@ -83,6 +85,7 @@ final class BulkExecution {
             }
         }
         // A sub-batch with an unknown outcome may still be in transit, and could execute after a later one.
-        stopped = request.isDisconnected() || subBatchResults.stream().anyMatch(result -> result.getHttpStatus() >= 429);
+        stopped =
+                request.isDisconnected() || subBatchResults.stream().anyMatch(result -> result.getHttpStatus() >= 429);
     }
 }

@@ -127,7 +127,8 @@ public final class Sequencer {
                     + " bytes of pending writes, and its limit is " + MAX_PENDING_BYTES + "; retry with backoff");
         }
         double rateLimit = flowControl.getExpectedRate();
-        if (queue.getRoundOperationCount() / rateLimit * 1_000 > queueTimeout.toMillis() * MAX_FIRST_QUANTUM_WAIT_RATIO) {
+        if (queue.getRoundOperationCount() / rateLimit * 1_000
+                > queueTimeout.toMillis() * MAX_FIRST_QUANTUM_WAIT_RATIO) {
             throw ApiException.rejected("flow control admits " + Math.round(rateLimit) + " writes per second, and "
                     + queue.getRoundOperationCount() + " writes are ahead of this request; retry with backoff");
         }

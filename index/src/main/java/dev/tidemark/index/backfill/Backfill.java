@@ -110,10 +110,6 @@ public final class Backfill {
         published = true;
     }
 
-    public boolean isPublished() {
-        return published;
-    }
-
     public long estimateDocumentsTotal() {
         long pendingWidth = progress.pendingRanges().stream()
                 .mapToLong(pending -> pending.range().getWidth())
