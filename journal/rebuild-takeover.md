@@ -13,7 +13,7 @@ in all five regions after six minutes. One region had built all twelve shards af
 | A partition of 10 s made the copies of finished shards start backfills from zero. | A prefetch was cancelled, and its files deleted, as soon as its peer was unresponsive. Since [copies prefetch until every shard is built](cpu-scheduler.md), that also applied to finished shards. | The prefetch waits for its peer. |
 | A copy that lacked 32 of 200 files lacked all 222 after that partition. | A failed request for the exact commit's description aborted the copy, although a failed chunk did not. | Both are retried, unless the generation serves. |
 
-`RecoveryTest` reproduces the first two, and failed on them before the changes. The third has no test of its own. The first guess, two
+`RebuildRecoveryTest` reproduces the first two, and failed on them before the changes. The third has no test of its own. The first guess, two
 backfills that yield to each other, was wrong: the peers were exact.
 
 A transfer waits for an unavailable peer for as long as it has run, up to 90 s, so waiting in vain costs at most what cancelling would.
@@ -28,7 +28,7 @@ Two later runs on separate machines had no cutover under load: [one under repeat
 | After eleven minutes of prefetching, those two lacked all of their 199 and 265 files. A node fetched 12 MB/s for three shards. | One chunk was in flight, and the limit of 26 MB/s ignored its round trip. Whether these files were replaced by merges or deleted by a timeout, the logs do not say. | Four chunks are in flight. A timeout no longer deletes the previous commit. |
 | (From the code) | An empty replica ran a backfill beside an exact peer that was over 10 s behind. It also preceded a peer that had every document but a gap. | It copies that peer, and yields to one at a gap. |
 
-`RecoveryTest` and `RebuildTest` have a case for all but the third, and each failed before its change.
+`RebuildRecoveryTest` and `RebuildTest` have a case for all but the third, and each failed before its change.
 
 | option | verdict |
 | --- | --- |

@@ -16,7 +16,6 @@ import dev.tidemark.index.store.ShardState;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.store.Snapshot;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -244,7 +243,6 @@ public final class ShardApplier {
     private void publishSnapshot(Tick tick, @Nullable BackfillProgress progress, Snapshot snapshot) {
         boolean completesBackfill = progress != null && progress.isComplete() && tick.seqNo() >= progress.highestMark();
         if (completesBackfill) {
-            Objects.requireNonNull(backfill).markPublished();
             backfill = null;
             exactFromSeqNo = tick.seqNo();
         }

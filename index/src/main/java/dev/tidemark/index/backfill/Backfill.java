@@ -73,7 +73,6 @@ public final class Backfill {
     private long dispatchedSeqNo;
     private long prunedSeqNo;
     private boolean indexing;
-    private boolean published;
     private int windowSize;
     private long failureCount;
 
@@ -103,11 +102,6 @@ public final class Backfill {
 
     public BackfillProgress getProgress() {
         return progress;
-    }
-
-    /** Records that the exact snapshot has been opened. Until then the live stream waits for the last flush. */
-    public void markPublished() {
-        published = true;
     }
 
     public long estimateDocumentsTotal() {
