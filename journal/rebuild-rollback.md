@@ -33,8 +33,11 @@ and to try again later.
 | Store the request, and switch when the region is ready | It needs a new component in the catalog, and a way to cancel. Not built. |
 | Raise both numbers and switch the region in one catalog, or refuse | Chosen. The result is an ordinary manual rebuild from 3 to 4, so the catalog's format, the read point and the index nodes are unchanged. |
 
-Three places had used the public number as an identity. An abort looked for it among the regions' fixed numbers, and would have been accepted while
-a region served the target (`ABORT_BY_PUBLIC_NUMBER`). Points in time and the rebuild's progress would have been discarded in every region. All use the fixed number now.
+Two places had used the public number as an identity. An abort looked for it among the regions' fixed numbers, and would have been accepted while
+a region served the target (`ABORT_BY_PUBLIC_NUMBER`). The rebuild's progress would have been discarded in every region. Both use the fixed number now.
+
+**A mistake.** We did the same to points in time, so that they would outlive the renumbering. The audit on separate machines then found one watermark under
+two generation numbers: the hits were right, but the label came from the current catalog. A point in time ends with its public number again (`PointInTimeTest`).
 
 `RegionRollbackTest` switches regions in both directions during the simulation's faults. It passed 150 seeds, of which the build runs 12.
 

@@ -46,7 +46,7 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
         return new PointInTime(
                 index.name(),
                 index.id(),
-                session.getActiveGeneration(index).number(),
+                session.getActiveGeneration(index).publicNumber(),
                 session.getWatermark(),
                 ThreadLocalRandom.current().nextLong());
     }
@@ -89,7 +89,7 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
         IndexMetadata index = current.getCatalog()
                 .findIndex(indexId)
                 .filter(found -> found.name().equals(indexName)
-                        && current.getActiveGeneration(found).number() == generation)
+                        && current.getActiveGeneration(found).publicNumber() == generation)
                 .orElseThrow(PointInTime::createMissingError);
         List<ShardId> shards = index.listShards(current.getActiveGeneration(index));
         Map<String, List<ShardId>> shardsByNode = new HashMap<>();
