@@ -17,9 +17,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -46,6 +48,13 @@ final class BufferedIndex {
     /** Bounds the documents that each commit stores as records, and the time until a merged segment is searched. */
     private static final long MAX_BUFFER_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /**
+     * Limits the concurrent flushes of buffers below {@link #SMALL_BUFFER_BYTES}. A flush unmaps a file, which needs a
+     * handshake with every thread, and garbage collections wait behind those; see journal/resource-budgets.md.
+     */
+    private static final Semaphore SMALL_FLUSH_PERMITS = new Semaphore(4);
+
+    private static final long SMALL_BUFFER_BYTES = 1 << 20;
     private static final int DELETION_BYTES = 128;
 
     private static final Executor FLUSH_EXECUTOR =
@@ -105,7 +114,7 @@ final class BufferedIndex {
         if (record instanceof DocumentRecord.Put put) {
             buffer.addDocument(put, onUnindexed);
         }
-        if (buffer.getAllocatedBytes() + (long) deletions.size() * DELETION_BYTES > maxBufferBytes) {
+        if (getBufferedBytes() > maxBufferBytes) {
             startFlush(buffer.isSearchable());
         }
         if (vocabularies.getAllocatedBytes() > maxBufferBytes / (buffer.isSearchable() ? 2 : 1)) {
@@ -150,8 +159,26 @@ final class BufferedIndex {
                 startFlush(true);
             }
         } else if (flush == null && System.nanoTime() - bufferStartNanos > MAX_BUFFER_AGE_NANOS) {
-            startFlush(true);
+            tryStartFlush();
         }
+    }
+
+    /** Leaves a small buffer to a later call if the process is flushing many others. */
+    void tryStartFlush() throws IOException {
+        if (getBufferedBytes() >= SMALL_BUFFER_BYTES) {
+            startFlush(true);
+        } else if (SMALL_FLUSH_PERMITS.tryAcquire()) {
+            try {
+                startFlush(true);
+            } finally {
+                Objects.requireNonNullElse(flush, CompletableFuture.completedFuture(base))
+                        .whenComplete((_, _) -> SMALL_FLUSH_PERMITS.release());
+            }
+        }
+    }
+
+    private long getBufferedBytes() {
+        return buffer.getAllocatedBytes() + (long) deletions.size() * DELETION_BYTES;
     }
 
     boolean isFlushing() {
