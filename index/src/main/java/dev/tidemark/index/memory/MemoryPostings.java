@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates over the result of {@link OccurrenceStore.View#readOccurrences}. */
 final class MemoryPostings extends PostingsEnum {
+    /** From this term frequency on, the end of a document's occurrences is found by binary search. */
+    private static final int MAX_SCANNED_COUNT = 16;
+
     private final long[] occurrences;
     private final int listEndIndex;
     private final int cost;
@@ -34,7 +37,7 @@ final class MemoryPostings extends PostingsEnum {
         positionIndex = endIndex;
         docId = getDocId(startIndex);
         while (endIndex < listEndIndex && getDocId(endIndex) == docId) {
-            endIndex++;
+            endIndex = endIndex - startIndex < MAX_SCANNED_COUNT ? endIndex + 1 : findFirstIndex(docId + 1);
         }
         return docId;
     }
@@ -42,9 +45,7 @@ final class MemoryPostings extends PostingsEnum {
     @Override
     public int advance(int target) {
         if (getDocId(endIndex) < target) {
-            // No occurrence has the position -1, so the search misses just before the first one of the target.
-            long key = ((long) target << Integer.SIZE) - 1;
-            endIndex = -Arrays.binarySearch(occurrences, endIndex, listEndIndex, key) - 1;
+            endIndex = findFirstIndex(target);
         }
         return nextDoc();
     }
@@ -77,6 +78,12 @@ final class MemoryPostings extends PostingsEnum {
     @Override
     public @Nullable BytesRef getPayload() {
         return null;
+    }
+
+    private int findFirstIndex(int minDocId) {
+        // No occurrence has the position -1, so the search misses just before the first one of minDocId.
+        long key = ((long) minDocId << Integer.SIZE) - 1;
+        return -Arrays.binarySearch(occurrences, endIndex, listEndIndex, key) - 1;
     }
 
     private int getDocId(int index) {

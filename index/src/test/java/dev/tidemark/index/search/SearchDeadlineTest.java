@@ -89,6 +89,8 @@ class SearchDeadlineTest {
                 .terms("title");
         TermsEnum position = new InterruptibleTerms(terms, checkCount::incrementAndGet).iterator();
         position.seekExact(new BytesRef("b"));
+        assertThat(position.docFreq()).isEqualTo(8);
+        assertThat(checkCount.getAndSet(0)).isEqualTo(1);
         List<PostingsEnum> phrase = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
             phrase.add(position.postings(null, PostingsEnum.POSITIONS));
@@ -96,6 +98,7 @@ class SearchDeadlineTest {
         assertThat(checkCount.getAndSet(0)).isEqualTo(100);
         for (PostingsEnum postings : phrase) {
             postings.advance(1);
+            assertThat(postings.freq()).isEqualTo(200_000);
         }
         assertThat(checkCount).hasPositiveValue();
     }

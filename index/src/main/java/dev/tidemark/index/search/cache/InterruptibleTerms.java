@@ -22,9 +22,15 @@ public final class InterruptibleTerms extends FilterLeafReader.FilterTerms {
     @Override
     public TermsEnum iterator() throws IOException {
         return new FilterLeafReader.FilterTermsEnum(in.iterator()) {
+            // A phrase reads this for each of its terms, and an in-memory segment has to count it.
+            @Override
+            public int docFreq() throws IOException {
+                deadlineCheck.run();
+                return in.docFreq();
+            }
+
             @Override
             public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) throws IOException {
-                // A phrase also reads the document frequency of each term, which an in-memory segment has to count.
                 deadlineCheck.run();
                 return new CheckingPostings(in.postings(null, flags));
             }
