@@ -149,10 +149,15 @@ final class TrafficRun {
     private void logProgress() throws InterruptedException {
         Measurements measurements = recorder.measurements();
         int step = PROGRESS_INTERVAL_SECONDS;
+        long loggedFailureCount = 0;
         for (int second = step; second < recorder.clock().getTotalDuration().toSeconds(); second += step) {
             // One second later, most requests of the window have their response.
             recorder.clock().sleepUntil(TimeUnit.SECONDS.toNanos(second + 1L));
             Window window = new Window(second - step, second);
+            // A timeout is recorded at its request's scheduled time, which is several windows earlier.
+            long failureCount = measurements
+                    .sumPrefix(Series.FAILURE, new Window(0, second))
+                    .getTotalCount();
             context.log()
                     .accept("%5d s: %,d writes/s, %,d searches/s, %,d failed, highest lag_ms %,d, %,d violations"
                             .formatted(
@@ -162,14 +167,13 @@ final class TrafficRun {
                                                     .sumPrefix(Series.SEARCH, window)
                                                     .getTotalCount()
                                             / step,
-                                    measurements
-                                            .sumPrefix(Series.FAILURE, window)
-                                            .getTotalCount(),
+                                    failureCount - loggedFailureCount,
                                     measurements
                                                     .sumPrefix(Series.REPORTED_LAG, window)
                                                     .getMaxValue()
                                             / 1000,
                                     recorder.checks().getViolationCount()));
+            loggedFailureCount = failureCount;
         }
     }
 

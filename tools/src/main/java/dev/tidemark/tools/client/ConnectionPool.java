@@ -229,6 +229,7 @@ final class ConnectionPool {
         Connection connection;
 
         long sentNanos;
+        boolean failed;
 
         Exchange(RestRequest request, Consumer<RestResponse> onResponse, Consumer<RequestFailedException> onFailure) {
             this.request = request;
@@ -236,10 +237,17 @@ final class ConnectionPool {
             this.onFailure = onFailure;
         }
 
+        /**
+         * The connection gets the whole timeout from the send. In a backlog every request expires just after its send,
+         * so closing then would leave no connection to drain the backlog.
+         */
         void expire() {
             String reason = "timeout after " + request.timeout().toMillis() + " ms";
             if (connection != null) {
-                connection.abort(reason);
+                Connection sender = connection;
+                fail(reason);
+                long delayNanos = sentNanos + request.timeout().toNanos() - System.nanoTime();
+                timer = loop.schedule(() -> sender.abort(reason), delayNanos, TimeUnit.NANOSECONDS);
             } else if (queuedExchanges.remove(this)) {
                 fail(reason);
             }
@@ -253,7 +261,10 @@ final class ConnectionPool {
 
         void fail(String reason) {
             cancelTimer();
-            onFailure.accept(new RequestFailedException(gateway, request, connection != null, reason));
+            if (!failed) {
+                failed = true;
+                onFailure.accept(new RequestFailedException(gateway, request, connection != null, reason));
+            }
         }
     }
 
@@ -310,7 +321,9 @@ final class ConnectionPool {
             } else {
                 channel.close();
             }
-            exchange.onResponse.accept(response);
+            if (!exchange.failed) {
+                exchange.onResponse.accept(response);
+            }
         }
 
         void release() {

@@ -3,7 +3,10 @@ package dev.tidemark.tools.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tidemark.transport.netty.Sockets;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,7 +15,10 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,6 +94,31 @@ class RestClientTest {
         long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
         // Each of the two I/O threads opens a burst of at most 33 connections, and then one every 40 ms.
         assertThat((long) requestCount.get()).isBetween(1L, 2 * (33 + elapsedMillis / 40));
+    }
+
+    @Test
+    void keepsTheConnectionOfARequestThatSpentItsTimeoutInTheQueue() throws Exception {
+        BlockingQueue<HttpExchange> exchanges = new LinkedBlockingQueue<>();
+        server.createContext("/held", exchanges::add);
+        RestRequest request = RestRequest.create("GET", "/held", "").withTimeout(Duration.ofMinutes(5));
+        EventLoopGroup loops = Sockets.createEventLoopGroup("pool", 1);
+        try {
+            ConnectionPool pool = new ConnectionPool(loops.next(), url, new Credentials(null, null), 1);
+            CompletableFuture<RequestFailedException> failure = new CompletableFuture<>();
+            pool.submit(request, System.nanoTime() + TimeUnit.SECONDS.toNanos(5), _ -> {}, failure::complete);
+            assertThat(failure.get().isOutcomeUnknown()).isTrue();
+            HttpExchange first = exchanges.take();
+            InetSocketAddress clientAddress = first.getRemoteAddress();
+            first.getRequestBody().readAllBytes();
+            first.sendResponseHeaders(200, -1);
+            first.close();
+
+            pool.submit(request, System.nanoTime() + request.timeout().toNanos(), _ -> {}, _ -> {});
+
+            assertThat(exchanges.poll(1, TimeUnit.MINUTES).getRemoteAddress()).isEqualTo(clientAddress);
+        } finally {
+            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
     }
 
     @Test
