@@ -210,7 +210,6 @@ On `CapacitySimulationTest`'s link of 2 Mbit/s, the goodput is unchanged, and th
 ## Known limits
 - If a link with a short queue falls below the write rate, losses delay the statuses, and the relay tries each log node in turn. In the simulation,
   which has no congestion window, 82 Mbit/s on a link of 60 then delivered almost nothing for 8 s, and the rate needed 5 s to recover afterwards.
-- A subscriber that is over 4 s behind starts without a floor. If its probe meets TCP's slow start, its lag grows for about 4 s longer.
 - On a link under 128 Mbit/s with a short queue, the first large burst of writes overflows the queue.
 - With the live stream above half of a link that is shared per host, finding the capacity can cost it two round trips.
 - The bulk lane takes about 15 s to fill a 200 Mbit/s link. A sender that is short of CPU looks like a queue, and slows it.

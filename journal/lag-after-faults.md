@@ -40,6 +40,18 @@ other log nodes, whose queues are empty, then look better. `d27396d` had the sam
 
 Returning to the leader only after the backlog had ended was tried first. The return itself then raised the lag from 0.7 to 4.3 s.
 
+With the leader paused for good, three runs each, alternately, on a busy machine:
+
+| | `d27396d` | run 9's code | now |
+| --- | --- | --- | --- |
+| Maximum lag in the next 18 s | 1.6, 1.3, 1.1 s | 1.7, 1.7, and 14.8 s, still growing | 1.7, 0.5, 1.1 s |
+
+**One probe decided a replay's rate.** After an outage it mostly measured TCP's retransmission timeouts, and the rate then needed 8 s to grow from 1 Mbit/s. Probes now repeat, with
+0.2 s of the measured rate, while each gains half. After a cut of 8 s, lag peaked at 11.1 and 11.2 s, against 18.2 s with one probe. Run 9's code did not catch up at all,
+and `d27396d` changed its parent eight times and peaked at 18.8 s; one run each.
+
+A link that stays below the write rate still costs more than it must. Six seconds at 70 Mbit/s gave about 7 s of lag, against 11 s on `d27396d`; the missing capacity explains 2 s.
+
 ## Log reads
 A shard whose subscription is over 0.4 s behind the relay's head is served by one log read at a time. Each read covered 512 KB of compressed batches, which is
 50 ms of the log. On a relay whose threads wait 2.5 times their run time for a CPU, a read and its callback can take longer than that, and the shard then never catches up.

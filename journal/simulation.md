@@ -137,6 +137,9 @@ Seeds 3540, 5900 and 13547 failed, each with "a region has stopped serving fresh
 
 The first guess for 5900, that a relay was stuck behind its own child, was wrong: the trace shows it receiving from the leader.
 
+A seed replays its scenario only on its own commit. `RelayTreeTest` therefore scripts the case of 3540, and `CandidateSelectorTest` that of 1,481 below; each fails without its fix.
+Three scripted versions of the checker's false alarm all passed without its fix, and none was kept.
+
 ## Re-seeds, drains and lost nodes
 
 2027-01-08. The simulation had missed every stall in [lasting-stalls.md](lasting-stalls.md). It now starts with up to three indexes and two

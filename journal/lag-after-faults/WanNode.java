@@ -1,5 +1,6 @@
 import dev.tidemark.channel.*;
 import dev.tidemark.channel.backfill.*;
+import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.channel.readpoint.RelayObserver;
 import dev.tidemark.channel.relay.RelayRole;
 import dev.tidemark.core.*;

@@ -1,7 +1,7 @@
 """Runs three log nodes and a relay on the kernel's TCP, each in its own network namespace. Needs root.
 
 Usage: wan-link.py CLASS_PATH LOG_PREFIX SECOND:EVENT...
-An event is kill or pause (of the leader), rate=MEGABITS, jitter=MILLISECONDS or end. The link has a round trip of
+An event is kill or pause (of the leader), rate=MEGABITS, jitter=MILLISECONDS, cut=1, cut=0 or end. The link has a round trip of
 250 ms. Busy log nodes get equal shares of it, and each has a queue that drops packets beyond 50 ms.
 """
 import ctypes
@@ -38,7 +38,7 @@ def forward_packets(devices: list[int], leader: subprocess.Popen[bytes], start: 
     queue_bytes, virtual_times = [0] * RELAY_INDEX, [0] * RELAY_INDEX
     outbound: deque[tuple[float, bytes]] = deque()
     inbound: deque[tuple[float, bytes]] = deque()
-    values = {"rate": 200.0, "jitter": 0.0}
+    values = {"rate": 200.0, "jitter": 0.0, "cut": 0.0}
     free_time, virtual_time = -math.inf, 0
     while events:
         now = time.monotonic() - start
@@ -51,7 +51,7 @@ def forward_packets(devices: list[int], leader: subprocess.Popen[bytes], start: 
         bytes_per_second = values["rate"] * 1e6 / 8
         for device in select.select(devices, [], [], 0.001)[0]:
             index, packet = devices.index(device), os.read(device, 65536)
-            if packet[0] >> 4 != 4:
+            if packet[0] >> 4 != 4 or values["cut"]:
                 continue
             if index == RELAY_INDEX:
                 inbound.append((now + 0.125, packet))

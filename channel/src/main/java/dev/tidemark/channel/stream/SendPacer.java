@@ -22,6 +22,9 @@ final class SendPacer {
     private static final double BURST_SECONDS = 0.015;
     private static final int PROBE_BYTES = 64 << 10;
 
+    /** A further probe takes this long at the rate that the previous one has shown. */
+    private static final double PROBE_SECONDS = 0.2;
+
     private static final double INITIAL_BYTES_PER_SECOND = 16e6;
 
     // A brief backlog is a burst of writes. Waiting here costs it milliseconds, and a loss would cost a round trip.
@@ -60,6 +63,8 @@ final class SendPacer {
     private boolean blocked;
     private boolean previouslyBlocked;
     private boolean probing;
+    private long probeEndBytes = PROBE_BYTES;
+    private double probedBytesPerSecond;
     private boolean waiting;
     private long waitStartNanos;
 
@@ -80,7 +85,7 @@ final class SendPacer {
         roundStartNanos = probing && sentBytes == 0 ? nowNanos : roundStartNanos;
         boolean overdue = inFlightNanos > baseNanos + MAX_DELAY_NANOS;
         blocked |= overdue;
-        return refillBudget(nowNanos) && !overdue && !(probing && sentBytes >= PROBE_BYTES);
+        return refillBudget(nowNanos) && !overdue && !(probing && sentBytes >= probeEndBytes);
     }
 
     /** Returns whether the rate permits a frame now, which is all that a retransmission needs. */
@@ -101,6 +106,7 @@ final class SendPacer {
     /** Records that everything in the log has been sent. */
     void endBacklog() {
         waiting = false;
+        probing = false;
     }
 
     double getBytesPerSecond() {
@@ -115,14 +121,8 @@ final class SendPacer {
     void recordRoundTrip(long sentNanos, long receivedBytes, long nowNanos) {
         baseNanos = baseRoundTrip.addSample(nowNanos - sentNanos, nowNanos);
         if (probing) {
-            if (receivedBytes >= PROBE_BYTES) {
-                long transferNanos = nowNanos - roundStartNanos - baseNanos - SAMPLE_START_NANOS;
-                bytesPerSecond = Math.clamp(
-                        receivedBytes * NANOS_PER_SECOND / Math.max(1, transferNanos),
-                        MIN_BYTES_PER_SECOND,
-                        bytesPerSecond);
-                probing = false;
-                startRound(receivedBytes, nowNanos);
+            if (receivedBytes >= probeEndBytes) {
+                finishProbe(receivedBytes, nowNanos);
             }
             return;
         }
@@ -140,6 +140,20 @@ final class SendPacer {
                 (receivedBytes - roundStartReceivedBytes) * NANOS_PER_SECOND / (nowNanos - roundStartNanos);
         bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, computeNextRate(deliveredBytesPerSecond, nowNanos));
         previousDeliveredBytesPerSecond = deliveredBytesPerSecond;
+        startRound(receivedBytes, nowNanos);
+    }
+
+    /** A small probe mostly measures delays, such as TCP's timeouts after an outage, so probes repeat while they gain. */
+    private void finishProbe(long receivedBytes, long nowNanos) {
+        long transferNanos = nowNanos - roundStartNanos - baseNanos - SAMPLE_START_NANOS;
+        double measuredRate = (receivedBytes - roundStartReceivedBytes) * NANOS_PER_SECOND / Math.max(1, transferNanos);
+        probing = measuredRate < bytesPerSecond && measuredRate > (1 + MAX_RECOVERY_GROWTH) * probedBytesPerSecond;
+        probedBytesPerSecond = Math.max(probedBytesPerSecond, measuredRate);
+        if (probing) {
+            probeEndBytes = receivedBytes + Math.max(PROBE_BYTES, (long) (measuredRate * PROBE_SECONDS));
+        } else {
+            bytesPerSecond = Math.clamp(probedBytesPerSecond, MIN_BYTES_PER_SECOND, bytesPerSecond);
+        }
         startRound(receivedBytes, nowNanos);
     }
 

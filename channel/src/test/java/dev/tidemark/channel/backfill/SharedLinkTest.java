@@ -188,6 +188,20 @@ class SharedLinkTest {
         assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("home-1");
     }
 
+    /** The reduced capacity represents TCP's retransmission timeouts after the outage. */
+    @Test
+    void replaysAtFullSpeedAfterASlowFirstProbe() {
+        channel.cutLinks("eu", "home");
+        runLiveStream("cut", 4);
+        link.setCapacity(0.7);
+        channel.healLinks();
+        runLiveStream("slow", 1);
+        link.setCapacity(200);
+
+        assertThat(runLiveStream("replay", 7).maxLagMs()).isLessThan(6_500);
+        assertThat(runLiveStream("after replay", 1).maxLagMs()).isLessThan(300);
+    }
+
     @Test
     void losesOneRoundTripToRandomLoss() {
         link.setQueueing(Queueing.PER_HOST);

@@ -2,7 +2,6 @@ package dev.tidemark.rig.simulation;
 
 import static dev.tidemark.rig.simulation.Workload.formatSettings;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
@@ -13,8 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case stops one index for good, or changes the members, and demands that everything else goes on. */
 class RecoveryScenarioTest {
@@ -84,22 +81,6 @@ class RecoveryScenarioTest {
         workload.drainNode(holder);
 
         assertServesFreshReads(Workload.MAIN_INDEX);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {2_500, 2_600, 2_700, 2_800})
-    void progressCheckExcusesTheLagOfAPartitionThatHasJustEnded(int partitionMillis) {
-        startCluster(new SizedRegion(2, 1, 1, 2));
-        workload.setWriting(true);
-        cluster.getSimulation().runFor(Duration.ofSeconds(1));
-        List<SimulatedNode> homeNodes = cluster.listNodes("home");
-        cluster.getNetwork()
-                .setPartition((from, to) ->
-                        homeNodes.contains(cluster.getNode(from)) != homeNodes.contains(cluster.getNode(to)));
-        cluster.getSimulation().runFor(Duration.ofMillis(partitionMillis));
-        cluster.getNetwork().setPartition((_, _) -> false);
-
-        assertThatNoException().isThrownBy(new ProgressCheck(cluster, workload, List.of(), "no fault")::awaitProgress);
     }
 
     private void reseedRegions() {
