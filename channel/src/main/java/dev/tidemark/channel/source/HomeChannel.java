@@ -37,6 +37,8 @@ public final class HomeChannel implements AutoCloseable {
     private final Runnable onClose;
     private volatile boolean leader;
 
+
+    /** The last position that was recovered, appended or reset to; 0 for an empty log. */
     private long headSeqNo;
     private long bytesSinceSync;
     private CompletableFuture<Void> previousSync = CompletableFuture.completedFuture(null);
@@ -58,11 +60,6 @@ public final class HomeChannel implements AutoCloseable {
     public static HomeChannel open(RoleContext context, Path directory) {
         ExecutorService diskExecutor = DiskThreads.createExecutor("home-channel-disk-");
         return new HomeChannel(context, new FileDisk(directory), diskExecutor, diskExecutor::shutdown);
-    }
-
-    /** Returns the last position that was recovered, appended or reset to; 0 for an empty log. */
-    public synchronized long getHeadSeqNo() {
-        return headSeqNo;
     }
 
     /**

@@ -71,11 +71,6 @@ public final class InboundStream {
         return history;
     }
 
-    /** Returns whether the source has accepted the subscription. */
-    public boolean isEstablished() {
-        return established;
-    }
-
     public boolean isClosed() {
         return closed;
     }

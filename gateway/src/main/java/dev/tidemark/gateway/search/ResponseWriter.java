@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.index.search.JsonOutput;
 import java.util.function.Consumer;
@@ -41,14 +42,7 @@ interface ResponseWriter {
     }
 
     static void writeError(ApiException error, JsonGenerator generator) {
-        generator
-                .writeObjectPropertyStart("error")
-                .writeArrayPropertyStart("root_cause")
-                .writeStartObject();
-        generator.writeStringProperty("type", error.getType()).writeStringProperty("reason", error.getReason());
-        generator.writeEndObject().writeEndArray();
-        generator.writeStringProperty("type", error.getType()).writeStringProperty("reason", error.getReason());
-        generator.writeEndObject();
+        generator.writeName("error").writeTree(RestResponse.createErrorEnvelope(error).get("error"));
     }
 
     static int findGeneration(ReadPoint point, @Nullable String indexName) {
