@@ -37,9 +37,9 @@ public final class HomeChannel implements AutoCloseable {
     private final Runnable onClose;
     private volatile boolean leader;
 
-
     /** The last position that was recovered, appended or reset to; 0 for an empty log. */
     private long headSeqNo;
+
     private long bytesSinceSync;
     private CompletableFuture<Void> previousSync = CompletableFuture.completedFuture(null);
 

@@ -89,7 +89,8 @@ public final class ReadOperations {
         Search search = ReadRequests.parseSearch(indexName, parameters, json, null);
         ObjectNode body = Scroll.createBody(search);
         return new Read(search.indexName(), (task, session) -> {
-            Scroll scroll = new Scroll(PointInTime.createPoint(search.indexName(), session), body, null);
+            Scroll scroll =
+                    new Scroll(PointInTime.createPoint(search.indexName(), session), body, null, task.getNowMillis());
             // Without a first page, the client could not close the point.
             return readScrollPage(scroll, search, keepAliveMillis, task, session)
                     .exceptionallyCompose(failure -> scroll.point()

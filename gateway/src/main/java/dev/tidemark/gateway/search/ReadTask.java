@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
 /** What all attempts and items of one client request share. Thread-safe. */
 final class ReadTask {
     private final long id = ThreadLocalRandom.current().nextLong();
-    private final long nowMillis = System.currentTimeMillis();
+    private volatile long nowMillis = System.currentTimeMillis();
     private final EventLoop clock;
     private final Counter repeatCounter;
     private final Executor workers;
@@ -45,6 +45,11 @@ final class ReadTask {
     /** Returns the value of {@code now} in the request's date math. */
     long getNowMillis() {
         return nowMillis;
+    }
+
+    /** Continues an earlier request, whose scores and matches can depend on its {@code nowMillis}. */
+    void setNowMillis(long nowMillis) {
+        this.nowMillis = nowMillis;
     }
 
     long getElapsedMillis() {

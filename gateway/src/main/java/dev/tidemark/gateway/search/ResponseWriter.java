@@ -42,7 +42,9 @@ interface ResponseWriter {
     }
 
     static void writeError(ApiException error, JsonGenerator generator) {
-        generator.writeName("error").writeTree(RestResponse.createErrorEnvelope(error).get("error"));
+        generator
+                .writeName("error")
+                .writeTree(RestResponse.createErrorEnvelope(error).get("error"));
     }
 
     static int findGeneration(ReadPoint point, @Nullable String indexName) {

@@ -18,8 +18,9 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param body the search for the next page, whose sort ends with {@code _doc}
  * @param total the {@code hits.total} of the first page; null before that
+ * @param nowMillis the value of {@code now} on every page
  */
-record Scroll(PointInTime point, ObjectNode body, @Nullable JsonNode total) {
+record Scroll(PointInTime point, ObjectNode body, @Nullable JsonNode total, long nowMillis) {
     private static final int MAX_BODY_BYTES = 1 << 20;
 
     /** Returns the search for the first page. */
@@ -43,13 +44,19 @@ record Scroll(PointInTime point, ObjectNode body, @Nullable JsonNode total) {
         String[] parts = text.split("\\.", 2);
         byte[] json = RestRequest.parseValue("scroll_id", parts[parts.length - 1], Base64.getUrlDecoder()::decode);
         ObjectNode state = ReadParameters.parseBody(json, 0, json.length);
-        if (!(state.get("body") instanceof ObjectNode body)) {
+        if (!(state.get("body") instanceof ObjectNode body)
+                || !state.path("now").canConvertToLong()) {
             throw ApiException.illegalArgument("invalid [scroll_id]");
         }
-        return new Scroll(PointInTime.decodeId(parts[0]), body, state.path("total"));
+        return new Scroll(
+                PointInTime.decodeId(parts[0]),
+                body,
+                state.path("total"),
+                state.get("now").asLong());
     }
 
     CompletableFuture<ResponseWriter> readPage(SubSearches searches) {
+        searches.task().setNowMillis(nowMillis);
         return searches.executeSearch(body.deepCopy()).thenApply(response -> {
             ObjectNode hits = response.withObjectProperty("hits");
             if (total != null) {
@@ -63,8 +70,11 @@ record Scroll(PointInTime point, ObjectNode body, @Nullable JsonNode total) {
                     sort.remove(sort.size() - 1);
                 }
             }
-            byte[] state = Json.MAPPER.writeValueAsBytes(
-                    Json.MAPPER.createObjectNode().set("body", nextBody).set("total", hits.get("total")));
+            byte[] state = Json.MAPPER.writeValueAsBytes(Json.MAPPER
+                    .createObjectNode()
+                    .put("now", nowMillis)
+                    .set("body", nextBody)
+                    .set("total", hits.get("total")));
             response.put(
                     "_scroll_id",
                     point.encodeId() + "." + Base64.getUrlEncoder().encodeToString(state));

@@ -125,7 +125,12 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         }
         Topology topology = new Topology(
                 "eu", List.of(new NodeSpec("eu-1", "eu", List.of(Role.values()), "127.0.0.1", 1, 2, 3, Map.of())));
-        Generation generation = new Generation(1, 1, layout, Generation.Source.HOME, Map.of());
+        Generation generation = new Generation(
+                1,
+                1,
+                layout,
+                Generation.Source.HOME,
+                Map.of("eu", Collections.nCopies(layout.shardCount(), List.of("eu-1"))));
         catalog = new Catalog(
                 1,
                 History.EMPTY,

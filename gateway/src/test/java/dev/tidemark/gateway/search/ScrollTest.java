@@ -1,0 +1,44 @@
+package dev.tidemark.gateway.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.gateway.read.FreshnessDemand;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class ScrollTest {
+    private static final int PAGE_COUNT = 10;
+    private static final int PAGE_SIZE = 10;
+
+    /** Without a seed, {@code random_score} is seeded with the value of {@code now}. */
+    @Test
+    void evaluatesEveryPageAtTheTimeOfTheFirst() throws IOException, InterruptedException {
+        try (SmallIndex index = new SmallIndex("{}", Collections.nCopies(PAGE_COUNT * PAGE_SIZE, "{}"))) {
+            ReadOperations operations = index.fixture.operations;
+            byte[] body = "{\"query\": {\"function_score\": {\"random_score\": {}}}}".getBytes(UTF_8);
+            CompletableFuture<ReadResponse> response = operations.search(
+                    "items", Map.of("scroll", "10m", "size", "" + PAGE_SIZE), body, FreshnessDemand.NONE, _ -> {});
+            List<String> ids = new ArrayList<>();
+            for (int pageIndex = 0; pageIndex < PAGE_COUNT; pageIndex++) {
+                JsonNode page = Json.MAPPER.readTree(response.join().body());
+                assertThat(page.has("error")).as("%s", page).isFalse();
+                page.at("/hits/hits").forEach(hit -> ids.add(hit.get("_id").asString()));
+                Thread.sleep(2);
+                response = operations.continueScroll(
+                        Json.MAPPER.createObjectNode().set("scroll_id", page.get("_scroll_id")), _ -> {});
+            }
+            JsonNode lastPage = Json.MAPPER.readTree(response.join().body());
+
+            assertThat(ids).doesNotHaveDuplicates().hasSize(PAGE_COUNT * PAGE_SIZE);
+            assertThat(lastPage.at("/hits/hits")).hasToString("[]");
+        }
+    }
+}
