@@ -189,7 +189,7 @@ public final class SimulatedChannel {
     }
 
     public void commitBatch(Batch batch) {
-        logNodes.values().forEach(logNode -> logNode.append(batch));
+        logNodes.values().forEach(logNode -> logNode.appendBatch(batch));
     }
 
     /** Commits a small batch every 20 ms, with a tick every 100 ms. */
@@ -222,7 +222,7 @@ public final class SimulatedChannel {
         RoleContext context = link == null ? direct : link.wrapContext(direct);
         HomeChannel channel = new HomeChannel(context, getDisk(node), createDiskExecutor(context), () -> {});
         channel.setLeader(node.equals("home-1"));
-        history.listBatches().forEach(channel::append);
+        history.listBatches().forEach(channel::appendBatch);
         logNodes.put(node, channel);
         context.endpoint().onRequest(BackfillRequest.class, context.loop(), (_, request) -> {
             byte[] compressed = new byte[request.maxBytes() * 2 / 5];

@@ -129,7 +129,7 @@ class LocalCommandIT {
     }
 
     private Endpoints readEndpoints() {
-        return Endpoints.read(directory.resolve("endpoints.json"));
+        return Endpoints.readFile(directory.resolve("endpoints.json"));
     }
 
     private List<ProcessHandle> listRunningProcesses() {

@@ -121,7 +121,7 @@ public final class HomeRole implements AutoCloseable {
      * not respond, a crash leaves a hole in it, which it fills from another log node.
      */
     private void syncChannel() {
-        channel.sync()
+        channel.syncLog()
                 .orTimeout(CHANNEL_SYNC_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .handle((_, failure) -> {
                     if (failure != null) {

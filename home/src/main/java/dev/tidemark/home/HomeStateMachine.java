@@ -97,7 +97,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         if (batch.hasCatalog()) {
             context.membership().observeCatalog(catalog);
         }
-        channel.append(batch).join();
+        channel.appendBatch(batch).join();
         applied = new AppliedState(
                 position, batch.lastSeqNo(), Objects.requireNonNullElse(batch.tick(), previous.tick()), catalog);
         writer.submitUpdate(new StoreUpdate(applied, batch, entry.deltasBySeqNo(), proposedRecords.takeRecords(entry)));
@@ -209,7 +209,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         AppliedState state = store.getState();
         context.membership().observeCatalog(state.catalog());
         // A catalog record shares its batch with a tick, so the catalog at the last tick is the current one.
-        channel.reset(new Checkpoint(state.tick(), state.catalog()), state.seqNo());
+        channel.resetLog(new Checkpoint(state.tick(), state.catalog()), state.seqNo());
         receipts.restartAfter(state.seqNo());
         timeline.restartAfter(context.loop().getNanoTime(), state.seqNo());
         return state;

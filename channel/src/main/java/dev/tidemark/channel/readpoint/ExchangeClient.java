@@ -142,7 +142,7 @@ public final class ExchangeClient {
                                         earlier -> evaluateMajority(earlier, reply, candidate, writeBack));
                             }
                             if (outstandingCallCount.decrementAndGet() == 0) {
-                                finish(null);
+                                finishExchange(null);
                             }
                         });
             }
@@ -156,7 +156,7 @@ public final class ExchangeClient {
             }
             if (writeBack || first.tick().equals(second.tick())) {
                 Tick point = writeBack ? candidate : first.tick();
-                finish(observePoint(point, first).merge(observePoint(point, second)));
+                finishExchange(observePoint(point, first).mergePoint(observePoint(point, second)));
             } else if (writeBackStarted.compareAndSet(false, true)) {
                 startRound(Tick.selectNewer(first.tick(), second.tick()), true);
             }
@@ -171,13 +171,13 @@ public final class ExchangeClient {
                     : new ObservedPoint(point, null, List.of());
         }
 
-        private void finish(@Nullable ObservedPoint observed) {
+        private void finishExchange(@Nullable ObservedPoint observed) {
             if (!finished.compareAndSet(false, true)) {
                 return;
             }
             ObservedPoint point;
             synchronized (ExchangeClient.this) {
-                lastPoint = observed == null ? lastPoint : lastPoint.merge(observed);
+                lastPoint = observed == null ? lastPoint : lastPoint.mergePoint(observed);
                 point = lastPoint;
                 exchanging = false;
             }

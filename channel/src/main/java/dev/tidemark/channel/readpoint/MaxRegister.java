@@ -96,11 +96,11 @@ final class MaxRegister {
     }
 
     void start() {
-        context.endpoint().onRequest(Exchange.class, context.loop(), (_, request) -> exchange(request.candidate()));
+        context.endpoint().onRequest(Exchange.class, context.loop(), (_, request) -> exchangeTick(request.candidate()));
         context.endpoint().onRequest(RegisterMerge.class, context.loop(), (sender, request) -> {
             // The reply must follow the fence: a value read before it could miss a point that is then published with
             // a reply of the sender's previous incarnation.
-            store.raise(Tick.ZERO, Map.of(sender.node(), request.incarnation()));
+            store.raiseState(Tick.ZERO, Map.of(sender.node(), request.incarnation()));
             observeVotingSet(request.votingSet());
             return respondWhen(() -> store.getDurableState().getIncarnation(sender.node()) >= request.incarnation()
                     && store.getDurableState().votingSet().version()
@@ -135,7 +135,8 @@ final class MaxRegister {
                                 new RegisterMerge(0, VotingSet.UNKNOWN),
                                 MERGE_TIMEOUT)
                         .thenAcceptAsync(
-                                value -> store.raise(Tick.ZERO, Map.of(localNode, value.getIncarnation(localNode))),
+                                value ->
+                                        store.raiseState(Tick.ZERO, Map.of(localNode, value.getIncarnation(localNode))),
                                 context.loop());
             }
         }
@@ -221,7 +222,7 @@ final class MaxRegister {
         floorSeqNo = Math.min(floorSeqNo, seqNo);
     }
 
-    private CompletableFuture<RegisterValue> exchange(Tick candidate) {
+    private CompletableFuture<RegisterValue> exchangeTick(Tick candidate) {
         if (!isRecovered()
                 || Math.max(candidate.seqNo(), store.getPendingState().tick().seqNo()) < floorSeqNo) {
             throw ApiException.unavailable("relay [" + localNode + "] is recovering the read point");
@@ -241,7 +242,7 @@ final class MaxRegister {
                 return current && durable.voted();
             }
             if (candidate.seqNo() <= syncedTick.seqNo()) {
-                store.raise(candidate, Map.of());
+                store.raiseState(candidate, Map.of());
             }
             return false;
         });
@@ -313,7 +314,7 @@ final class MaxRegister {
                 .whenCompleteAsync(
                         (value, failure) -> {
                             if (failure == null) {
-                                store.raise(value.tick(), value.incarnations());
+                                store.raiseState(value.tick(), value.incarnations());
                                 observeVotingSet(value.votingSet());
                                 values.add(value);
                             }
@@ -363,7 +364,7 @@ final class MaxRegister {
     }
 
     private void acceptHandover(Handover handover) {
-        store.raise(handover.value().tick(), handover.value().incarnations());
+        store.raiseState(handover.value().tick(), handover.value().incarnations());
         handoverNanos = context.loop().getNanoTime();
         if (handover.floorSeqNo() != UNKNOWN_SEQ_NO
                 && firstHomeSeqNo < getVotingSet().version()) {

@@ -31,7 +31,7 @@ public record ObservedPoint(Tick tick, @Nullable Long freshNanoTime, List<Laggin
     }
 
     /** Combines two observations: a newer tick is at least as fresh as an older one. */
-    ObservedPoint merge(ObservedPoint other) {
+    ObservedPoint mergePoint(ObservedPoint other) {
         boolean otherIsFresher =
                 freshNanoTime == null || (other.freshNanoTime != null && other.freshNanoTime > freshNanoTime);
         return new ObservedPoint(

@@ -26,7 +26,7 @@ record RegisterState(
                 tick, incarnations, VotingSet.selectNewer(votingSet, other), publishedTick, replayFloorSeqNo, voted);
     }
 
-    RegisterState raise(Tick otherTick, Map<String, Long> otherIncarnations) {
+    RegisterState raiseValues(Tick otherTick, Map<String, Long> otherIncarnations) {
         Map<String, Long> merged = new TreeMap<>(incarnations);
         otherIncarnations.forEach((relay, incarnation) -> merged.merge(relay, incarnation, Math::max));
         return new RegisterState(

@@ -62,8 +62,8 @@ final class RegisterStore {
     }
 
     /** Raises the register; the durability listener runs once the new state is synced. */
-    void raise(Tick tick, Map<String, Long> incarnations) {
-        updateState(pendingState.raise(tick, incarnations));
+    void raiseState(Tick tick, Map<String, Long> incarnations) {
+        updateState(pendingState.raiseValues(tick, incarnations));
     }
 
     void raiseVotingSet(VotingSet votingSet) {

@@ -53,7 +53,7 @@ public record ReplicaStatus(
         return retainTicks(tick -> tick.seqNo() >= point.seqNo() || tick.number() >= point.number() - 2);
     }
 
-    /** It always keeps the oldest tick and the newest. */
+    /** The result always has the oldest tick and the newest. */
     private ReplicaStatus retainTicks(Predicate<Tick> isRetained) {
         List<Tick> ticks = new ArrayList<>();
         for (int i = 0; i < heldTicks.size(); i++) {

@@ -30,13 +30,13 @@ import org.jspecify.annotations.Nullable;
 final class ParentSelector {
     /** Whether this relay may pull its region's WAN copy. A pause leads from any state to the first. */
     private enum State {
-        /** It has just started or resumed, and may not know yet that it is behind its peers. It selects no parent. */
+        /** The relay has just started or resumed, and may not know yet that it is behind its peers. It selects no parent. */
         WARMING_UP,
-        /** Its access is {@link Access#NONE}. Any better access leads to the next state. */
+        /** The relay's access is {@link Access#NONE}. Any better access leads to the next state. */
         INELIGIBLE,
-        /** Its access has just improved. A link heals for all relays at once, so it leaves the copy to earlier voters. */
+        /** The relay's access has just improved. A link heals for all relays at once, so it leaves the copy to earlier voters. */
         AWAITING_PEERS,
-        /** It pulls the copy unless a peer has priority. Better access leads to the previous state, and none to the second. */
+        /** The relay pulls the WAN copy unless a peer has priority. Better access leads to AWAITING_PEERS, and none to INELIGIBLE. */
         ELIGIBLE
     }
 

@@ -66,7 +66,7 @@ public final class HomeChannel implements AutoCloseable {
      * Publishes the committed batch that follows the head, and ignores one at or before it. The caller bounds memory
      * by waiting for the result, which is already complete unless the disk is far behind.
      */
-    public synchronized CompletableFuture<Void> append(Batch batch) {
+    public synchronized CompletableFuture<Void> appendBatch(Batch batch) {
         if (batch.lastSeqNo() <= headSeqNo) {
             return CompletableFuture.completedFuture(null);
         }
@@ -85,7 +85,7 @@ public final class HomeChannel implements AutoCloseable {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> result = previousSync;
-        previousSync = sync();
+        previousSync = syncLog();
         bytesSinceSync = 0;
         return result;
     }
@@ -96,7 +96,7 @@ public final class HomeChannel implements AutoCloseable {
      *
      * @param checkpoint the newest tick at or before {@code afterSeqNo}, and its catalog
      */
-    public synchronized void reset(Checkpoint checkpoint, long afterSeqNo) {
+    public synchronized void resetLog(Checkpoint checkpoint, long afterSeqNo) {
         if (afterSeqNo > headSeqNo) {
             headSeqNo = afterSeqNo;
             context.loop().execute(() -> publisher.resetLog(new StartPoint(afterSeqNo, checkpoint)));
@@ -104,7 +104,7 @@ public final class HomeChannel implements AutoCloseable {
     }
 
     /** Completes once everything appended so far is durable. */
-    public CompletableFuture<Void> sync() {
+    public CompletableFuture<Void> syncLog() {
         return CompletableFuture.supplyAsync(log::sync, context.loop()).thenCompose(Function.identity());
     }
 

@@ -79,12 +79,13 @@ public final class Subscriber implements AutoCloseable {
         endpoint.onMessage(
                 StreamHeartbeat.class,
                 loop,
-                (_, heartbeat) ->
-                        dispatch(heartbeat.subscriptionId(), stream -> stream.handleHeartbeat(heartbeat.sentNanos())));
+                (_, heartbeat) -> dispatchToStream(
+                        heartbeat.subscriptionId(), stream -> stream.handleHeartbeat(heartbeat.sentNanos())));
         endpoint.onMessage(
                 Refusal.class,
                 loop,
-                (_, refusal) -> dispatch(refusal.subscriptionId(), stream -> stream.endStream(refusal.reason())));
+                (_, refusal) ->
+                        dispatchToStream(refusal.subscriptionId(), stream -> stream.endStream(refusal.reason())));
         endpoint.onMessage(SourceStatus.class, loop, this::handleStatus);
     }
 
@@ -189,7 +190,7 @@ public final class Subscriber implements AutoCloseable {
                             streamedSeqNo,
                             context.loop().getNanoTime()));
         }
-        dispatch(frame.subscriptionId(), stream -> stream.handleFrame(frame));
+        dispatchToStream(frame.subscriptionId(), stream -> stream.handleFrame(frame));
     }
 
     /**
@@ -216,7 +217,7 @@ public final class Subscriber implements AutoCloseable {
         }
     }
 
-    private void dispatch(long subscriptionId, Consumer<InboundStream> handler) {
+    private void dispatchToStream(long subscriptionId, Consumer<InboundStream> handler) {
         InboundStream stream = streams.get(subscriptionId);
         if (stream != null && !stream.isClosed()) {
             handler.accept(stream);

@@ -25,7 +25,7 @@ public record Upstream(
     public enum Access {
         DIRECT,
         THROUGH_REGION,
-        /** It reaches no source outside its region's relays, is behind its peers, or cannot write its log. */
+        /** The relay reaches no source outside its region's relays, is behind its peers, or cannot write its log. */
         NONE
     }
 

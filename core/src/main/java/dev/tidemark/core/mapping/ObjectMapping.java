@@ -15,7 +15,7 @@ public record ObjectMapping(String name, Dynamic dynamic, boolean enabled, Map<S
         UNSPECIFIED,
         /** The mapping asks to add it. As {@link #UNSPECIFIED}, but a field pattern that could select it is rejected too. */
         TRUE,
-        /** It is part of a {@code nested} object, which is not indexed. A search that names it is rejected. */
+        /** The field is part of a {@code nested} object, which is not indexed. A search that names it is rejected. */
         NESTED,
         /** A document may contain it; a search treats it as absent. */
         FALSE,

@@ -36,7 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints that create, describe, refresh and delete indexes. */
 public final class IndexRoutes {
-    /** They select among several indexes or set how long the cluster state is awaited, so they have no effect. */
+    /** These parameters select among several indexes or set how long the cluster state is awaited, so they have no effect. */
     private static final Set<String> IGNORED_PARAMETERS = Route.addParameters(
             TIMEOUT_PARAMETERS, "expand_wildcards", "allow_no_indices", "ignore_throttled", "local");
 

@@ -69,7 +69,7 @@ final class BodyBuffer {
     }
 
     /** Returns the decompressed body, to which the size limit and the budget apply as it grows. */
-    BodyBuffer decompress(String encoding) {
+    BodyBuffer decompressBody(String encoding) {
         BodyBuffer output = new BodyBuffer(reservation, maxBytes, -1);
         InputStream compressed = new ByteArrayInputStream(bytes, 0, length);
         try (Inflater inflater = new Inflater();

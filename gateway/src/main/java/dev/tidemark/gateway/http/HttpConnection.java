@@ -225,7 +225,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         closing = true;
         receiving = null;
         while (!exchanges.isEmpty()) {
-            exchanges.remove().abandon();
+            exchanges.remove().abortRequest();
         }
     }
 

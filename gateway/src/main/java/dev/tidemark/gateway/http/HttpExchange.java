@@ -211,7 +211,7 @@ final class HttpExchange {
     private CompletableFuture<RestResponse> callHandler(Admission admitted) {
         BodyBuffer body = admitted.body();
         if (body.getLength() > 0 && !admitted.encoding().equals("identity")) {
-            body = body.decompress(admitted.encoding());
+            body = body.decompressBody(admitted.encoding());
         }
         if (body.getLength() > 0) {
             if (!admitted.route().acceptsBody()) {
@@ -232,7 +232,7 @@ final class HttpExchange {
     }
 
     /** Reports that the connection is closed. A running handler keeps its share of the budget until it ends. */
-    void abandon() {
+    void abortRequest() {
         if (admission != null) {
             rejectRequest(RestResponse.ofError(ApiException.unavailable("the connection is closed")));
         }
@@ -242,7 +242,7 @@ final class HttpExchange {
 
     void releaseBudget() {
         if (reservation != null) {
-            reservation.release();
+            reservation.releaseBytes();
         }
     }
 }

@@ -77,7 +77,7 @@ final class RequestBudget {
             }
         }
 
-        synchronized void release() {
+        synchronized void releaseBytes() {
             if (!released) {
                 setBytes(0);
                 released = true;

@@ -17,7 +17,7 @@ final class ReplicaFindings {
     private final List<Difference> differences = new ArrayList<>();
     private boolean truncated;
     private long comparedWidth;
-    private @Nullable String abandonReason;
+    private @Nullable String abortReason;
     private boolean retired;
 
     ReplicaFindings(ReplicaTarget target) {
@@ -40,14 +40,14 @@ final class ReplicaFindings {
     }
 
     /** Excludes the replica from the rest of the pass. */
-    synchronized void abandon(String reason) {
-        abandonReason = reason;
+    synchronized void abortComparison(String reason) {
+        abortReason = reason;
     }
 
     /** Excludes a replica that the catalog no longer lists. Its successors are verified instead. */
     synchronized void markRetired() {
         retired = true;
-        abandonReason = "a cutover or a move has replaced it";
+        abortReason = "a cutover or a move has replaced it";
     }
 
     synchronized boolean isRetired() {
@@ -55,7 +55,7 @@ final class ReplicaFindings {
     }
 
     synchronized @Nullable String getAbandonReason() {
-        return abandonReason;
+        return abortReason;
     }
 
     synchronized boolean isInconsistent() {
@@ -78,7 +78,7 @@ final class ReplicaFindings {
                 .put("generation", target.shard().generation())
                 .put("shard", target.shard().shardNumber())
                 .put("state", state);
-        String reason = recheck == null ? abandonReason : recheck.getAbandonReason();
+        String reason = recheck == null ? abortReason : recheck.getAbandonReason();
         if (recheck != null && recheck.isInconsistent()) {
             reason = "the restored replica also differs from the home store";
         }

@@ -146,7 +146,7 @@ final class VerifyPass {
                     if (listed.isPresent() && !listed.get().contains(replica.getTarget())) {
                         replica.markRetired();
                     } else if (hasFailedFor(timeout, List.of(replica, behind), firstFailureNanos)) {
-                        replica.abandon(String.valueOf(cause.getMessage()));
+                        replica.abortComparison(String.valueOf(cause.getMessage()));
                     }
                 });
             } catch (CompletionException e) {

@@ -166,7 +166,7 @@ final class VerifyTask {
         return context.endpoint()
                 .call(target.getAddress(), Lane.CONTROL, new ReplicaDiscardRequest(target.shard()), DISCARD_TIMEOUT)
                 .exceptionally(failure -> {
-                    replica.abandon("the repair failed: "
+                    replica.abortComparison("the repair failed: "
                             + Futures.unwrapFailure(failure).getMessage());
                     return null;
                 });

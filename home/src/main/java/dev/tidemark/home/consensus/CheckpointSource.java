@@ -54,8 +54,10 @@ final class CheckpointSource {
     void startServing(Endpoint endpoint) {
         loop.execute(() -> deleteDirectory(directory));
         endpoint.onRequest(
-                CreateLogCheckpoint.class, loop, (sender, request) -> respond(() -> createCheckpoint(sender, request)));
-        endpoint.onRequest(ReadLogCheckpoint.class, loop, (_, request) -> respond(() -> readChunk(request)));
+                CreateLogCheckpoint.class,
+                loop,
+                (sender, request) -> runHandler(() -> createCheckpoint(sender, request)));
+        endpoint.onRequest(ReadLogCheckpoint.class, loop, (_, request) -> runHandler(() -> readChunk(request)));
         endpoint.onMessage(
                 ReleaseLogCheckpoint.class,
                 loop,
@@ -135,7 +137,7 @@ final class CheckpointSource {
         }
     }
 
-    private static <T> CompletableFuture<T> respond(IOSupplier<T> handler) {
+    private static <T> CompletableFuture<T> runHandler(IOSupplier<T> handler) {
         try {
             return CompletableFuture.completedFuture(handler.get());
         } catch (IOException | UncheckedIOException e) {

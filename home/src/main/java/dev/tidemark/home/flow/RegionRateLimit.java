@@ -37,27 +37,28 @@ final class RegionRateLimit {
     private static final double IMPAIRED_GROWTH_SECONDS = 30;
 
     enum State {
-        /** It sends no reports, and does not limit writes. */
+        /** The region sends no reports, and does not limit writes. */
         UNREACHABLE,
-        /** It has returned with a backlog, and does not limit writes unless it would never catch up. */
+        /** The region has returned with a backlog, and does not limit writes unless it would never catch up. */
         RECOVERING,
-        /** It keeps up. The rate can rise to about three times the highest that it has recently drained. */
+        /** The region keeps up. The rate can rise to about three times the highest that it has recently drained. */
         CURRENT,
-        /** It has a standing queue. The limit follows its drain rate. */
+        /** The region has a standing queue. The limit follows its drain rate. */
         SATURATED,
-        /** It has stalled or become far slower, which slower writes would not repair. Only additional load waits. */
+        /** The region has stalled or become far slower, which slower writes would not repair. Only additional load waits. */
         IMPAIRED
     }
 
     /**
-     * A region's report at {@code time}.
+     * A region's report at {@code time}, in seconds.
      *
      * @param drainedCost the total cost through the position that both its link and every shard have reached
      * @param backlogCost the committed cost after that position
-     * @param backlogAge the age of the oldest record after that position
+     * @param backlogAgeSeconds the age of the oldest record after that position
      * @param drainedWriteRate the rate at which home committed the records of the trend window before that position
      */
-    record Progress(double time, double drainedCost, double backlogCost, double backlogAge, double drainedWriteRate) {}
+    record Progress(
+            double time, double drainedCost, double backlogCost, double backlogAgeSeconds, double drainedWriteRate) {}
 
     private final double tickInterval;
     private final double reportTimeout;
@@ -98,7 +99,7 @@ final class RegionRateLimit {
         double elapsed = Math.min(time - latest.time(), reportTimeout);
         // A backlog that ages faster than time passes belongs to a shard that has restarted from an older position.
         boolean returned = getState(time) == State.UNREACHABLE
-                || progress.backlogAge() - latest.backlogAge() > elapsed + SATURATED_AGE_SECONDS;
+                || progress.backlogAgeSeconds() - latest.backlogAgeSeconds() > elapsed + SATURATED_AGE_SECONDS;
         if (returned) {
             history = new DrainHistory();
             enterState(State.RECOVERING, time);
@@ -118,7 +119,7 @@ final class RegionRateLimit {
     }
 
     private State selectState(double drainRate, double writeRate) {
-        if (latest.backlogAge() <= SATURATED_AGE_SECONDS + tickInterval) {
+        if (latest.backlogAgeSeconds() <= SATURATED_AGE_SECONDS + tickInterval) {
             return State.CURRENT;
         }
         double impairedRate = IMPAIRED_RATIO * baselineRate;

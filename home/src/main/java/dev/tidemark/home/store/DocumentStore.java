@@ -42,7 +42,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     private final Consumer<String> corruptionListener;
     private final AtomicBoolean corrupt = new AtomicBoolean();
 
-    /** Its write lock excludes every use of the native handles while they are closed. */
+    /** The write lock excludes every use of the native handles while they are closed. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
     private @Nullable Database database;

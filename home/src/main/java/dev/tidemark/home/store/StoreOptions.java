@@ -51,12 +51,12 @@ final class StoreOptions implements AutoCloseable {
     final long sourceCacheBytes;
 
     /** The Raft log is the write-ahead log. */
-    final WriteOptions write = register(new WriteOptions()).setDisableWAL(true);
+    final WriteOptions write = registerResource(new WriteOptions()).setDisableWAL(true);
 
-    final ReadOptions read = register(new ReadOptions());
-    final ReadOptions durableRead = register(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
+    final ReadOptions read = registerResource(new ReadOptions());
+    final ReadOptions durableRead = registerResource(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
     final FlushOptions backgroundFlush =
-            register(new FlushOptions()).setWaitForFlush(false).setAllowWriteStall(true);
+            registerResource(new FlushOptions()).setWaitForFlush(false).setAllowWriteStall(true);
 
     /**
      * Splits {@code memoryBytes} between the memtables, the row and block caches of the metadata, and the source cache.
@@ -66,14 +66,14 @@ final class StoreOptions implements AutoCloseable {
      */
     StoreOptions(long memoryBytes, Runnable beforeFlush) {
         AbstractEventListener flushListener =
-                register(new AbstractEventListener(AbstractEventListener.EnabledEventCallback.ON_FLUSH_BEGIN) {
+                registerResource(new AbstractEventListener(AbstractEventListener.EnabledEventCallback.ON_FLUSH_BEGIN) {
                     @Override
                     public void onFlushBegin(RocksDB db, FlushJobInfo flushJobInfo) {
                         beforeFlush.run();
                     }
                 });
         // An atomic flush keeps the column families at one common write batch after a crash.
-        database = register(new DBOptions())
+        database = registerResource(new DBOptions())
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 .setAtomicFlush(true)
@@ -92,7 +92,7 @@ final class StoreOptions implements AutoCloseable {
         long cacheBytes = memoryBytes - MEMTABLE_COUNT * (memtableBytes * 3 / 2);
         rowCacheBytes = cacheBytes * 3 / 5;
         sourceCacheBytes = cacheBytes * 3 / 10;
-        Cache blockCache = register(new HyperClockCache(cacheBytes / 10, BLOCK_BYTES, -1, false));
+        Cache blockCache = registerResource(new HyperClockCache(cacheBytes / 10, BLOCK_BYTES, -1, false));
         metadata = createFamilyOptions(memtableBytes / 2, new BlockBasedTableConfig().setBlockCache(blockCache));
         // Only a live document's source is looked up, so the last level needs no filters.
         sources = createFamilyOptions(memtableBytes, new BlockBasedTableConfig().setNoBlockCache(true))
@@ -115,7 +115,7 @@ final class StoreOptions implements AutoCloseable {
     }
 
     private ColumnFamilyOptions createFamilyOptions(long memtableBytes, BlockBasedTableConfig tableConfig) {
-        return register(new ColumnFamilyOptions())
+        return registerResource(new ColumnFamilyOptions())
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(MEMTABLE_COUNT)
                 .setMemtablePrefixBloomSizeRatio(0.02)
@@ -127,10 +127,10 @@ final class StoreOptions implements AutoCloseable {
                 .setMaxBytesForLevelBase(16 * memtableBytes)
                 .setMaxBytesForLevelMultiplier(LEVEL_SIZE_RATIO)
                 .setTableFormatConfig(
-                        tableConfig.setBlockSize(BLOCK_BYTES).setFilterPolicy(register(new BloomFilter(10))));
+                        tableConfig.setBlockSize(BLOCK_BYTES).setFilterPolicy(registerResource(new BloomFilter(10))));
     }
 
-    private <T extends AbstractNativeReference> T register(T resource) {
+    private <T extends AbstractNativeReference> T registerResource(T resource) {
         resources.add(resource);
         return resource;
     }

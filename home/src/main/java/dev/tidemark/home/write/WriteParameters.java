@@ -12,13 +12,13 @@ final class WriteParameters {
 
     static void checkId(String id, int maxIdBytes) {
         byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-        require(bytes.length > 0, "if _id is specified it must not be empty");
+        checkParameter(bytes.length > 0, "if _id is specified it must not be empty");
         if (bytes.length > maxIdBytes) {
             throw createValidationFailure("id is too long, must be no longer than " + maxIdBytes + " bytes but was: "
                     + bytes.length + " (setting [limits.max_id_bytes])");
         }
         // UTF-8 cannot represent an unpaired surrogate, so two such ids could share one key.
-        require(new String(bytes, StandardCharsets.UTF_8).equals(id), "id contains an unpaired surrogate");
+        checkParameter(new String(bytes, StandardCharsets.UTF_8).equals(id), "id contains an unpaired surrogate");
     }
 
     static void checkCondition(WriteOperation.Type type, WriteCondition condition, boolean hasUpsert) {
@@ -27,25 +27,27 @@ final class WriteParameters {
         Long ifSeqNo = condition.ifSeqNo();
         Long ifPrimaryTerm = condition.ifPrimaryTerm();
         if (external) {
-            require(
+            checkParameter(
                     type != WriteOperation.Type.CREATE,
                     "create operations only support internal versioning. use index instead");
-            require(type != WriteOperation.Type.UPDATE, "update operations only support internal versioning");
-            require(version != null && version >= 0, "an external version_type requires a non-negative version");
-            require(ifSeqNo == null, "compare and write operations can not use versioning");
+            checkParameter(type != WriteOperation.Type.UPDATE, "update operations only support internal versioning");
+            checkParameter(version != null && version >= 0, "an external version_type requires a non-negative version");
+            checkParameter(ifSeqNo == null, "compare and write operations can not use versioning");
         } else {
-            require(
+            checkParameter(
                     version == null,
                     "internal versioning can not be used for optimistic concurrency control."
                             + " Please use `if_seq_no` and `if_primary_term` instead");
         }
-        require((ifSeqNo == null) == (ifPrimaryTerm == null), "if_seq_no and if_primary_term must be set together");
+        checkParameter(
+                (ifSeqNo == null) == (ifPrimaryTerm == null), "if_seq_no and if_primary_term must be set together");
         if (ifSeqNo != null && ifPrimaryTerm != null) {
-            require(ifSeqNo >= 0 && ifPrimaryTerm > 0, "if_seq_no must be non-negative and if_primary_term positive");
-            require(
+            checkParameter(
+                    ifSeqNo >= 0 && ifPrimaryTerm > 0, "if_seq_no must be non-negative and if_primary_term positive");
+            checkParameter(
                     type != WriteOperation.Type.CREATE,
                     "create operations do not support compare and set, use index instead");
-            require(!hasUpsert, "upsert requests don't support `if_seq_no` and `if_primary_term`");
+            checkParameter(!hasUpsert, "upsert requests don't support `if_seq_no` and `if_primary_term`");
         }
     }
 
@@ -53,7 +55,7 @@ final class WriteParameters {
         return new ApiException(400, "action_request_validation_exception", "Validation Failed: 1: " + reason + ";");
     }
 
-    private static void require(boolean valid, String reason) {
+    private static void checkParameter(boolean valid, String reason) {
         if (!valid) {
             throw createValidationFailure(reason);
         }

@@ -21,7 +21,7 @@ final class MergedLengths implements LengthCountingFields.KnownLengths {
     private final MergeState state;
     private final List<Map<String, PackedInts.Reader>> inputs = new ArrayList<>();
 
-    /** It has no lengths outside {@link #runMerge}, and in a flush. */
+    /** The instance has no lengths outside {@link #runMerge}, and in a flush. */
     MergedLengths(MergeState state) throws IOException {
         this.state = state;
         List<SegmentCommitInfo> segments = INPUT_SEGMENTS.orElse(List.of());

@@ -38,7 +38,7 @@ public final class PageLoader {
     private final int blockShift;
     private final short[] readPeriods;
 
-    /** It loads nothing unless {@code file} is one mapping. */
+    /** The loader does nothing unless {@code file} is one mapping. */
     PageLoader(IndexInput file, int blockShift, int blockCount) throws IOException {
         mapping = file instanceof MemorySegmentAccessInput mapped ? mapped.segmentSliceOrNull(0, file.length()) : null;
         this.blockShift = blockShift;

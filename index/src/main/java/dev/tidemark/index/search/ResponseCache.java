@@ -34,7 +34,7 @@ final class ResponseCache {
         }
     }
 
-    /** It refers to no reader, so it keeps no tick's documents reachable. */
+    /** An entry refers to no reader, so it keeps no tick's documents reachable. */
     @SuppressWarnings("ArrayRecordComponent")
     private record Entry(
             int hash, long[] readerIds, Layout layout, ShardSearchRequest request, ShardSearchResponse response) {

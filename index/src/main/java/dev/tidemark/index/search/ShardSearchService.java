@@ -56,7 +56,7 @@ public final class ShardSearchService implements AutoCloseable {
     private final Semaphore largeFetchPermits;
     private final ReadQueue readQueue;
 
-    /** Searches are several times dearer until a field is copied, so a busy node recovers fastest with many builds. */
+    /** Searches are several times more expensive until a field is copied, so a busy node recovers fastest with many builds. */
     private final ExecutorService cacheBuilder = Executors.newFixedThreadPool(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2),
             Thread.ofPlatform().name("search-cache").daemon().factory());

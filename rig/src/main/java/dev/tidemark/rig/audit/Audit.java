@@ -55,7 +55,7 @@ public final class Audit {
             return auditGateways(listGateways(cluster.getEndpoints()), cluster, staleAfter, directory);
         }
         if (options.endpointsFile != null) {
-            return auditGateways(listGateways(Endpoints.read(options.endpointsFile)), null, staleAfter, directory);
+            return auditGateways(listGateways(Endpoints.readFile(options.endpointsFile)), null, staleAfter, directory);
         }
         return options.urls.isEmpty()
                 ? auditOwnCluster(directory)

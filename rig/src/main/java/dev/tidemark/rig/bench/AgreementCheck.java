@@ -62,7 +62,7 @@ final class AgreementCheck {
     }
 
     private static RestTarget openTarget(RestClient client, ComparedServer server) throws IOException {
-        Targets targets = Targets.resolve(server.createBenchOptions());
+        Targets targets = Targets.resolveTargets(server.createBenchOptions());
         return client.openTarget(targets.getGateways(targets.home()));
     }
 

@@ -1,6 +1,6 @@
 package dev.tidemark.rig.bench;
 
-import static dev.tidemark.rig.bench.BenchOptions.require;
+import static dev.tidemark.rig.bench.BenchOptions.checkOption;
 
 import dev.tidemark.rig.bench.BenchOptions.ProcessRole;
 import dev.tidemark.rig.workload.Partition;
@@ -33,18 +33,19 @@ record Assignment(
             boolean writes, List<String> searches, List<String> probes, Map<String, String> flags, long trafficSeed) {}
 
     /** Every process computes the same division from the same offers. */
-    static Assignment negotiate(BenchOptions options, Targets targets, ProcessGroup group) throws IOException {
+    static Assignment negotiateAssignment(BenchOptions options, Targets targets, ProcessGroup group)
+            throws IOException {
         List<String> searchedRegions = options.searchRegions.isEmpty()
                 ? targets.getRegions()
                 : options.searchRegions.stream()
                         .map(targets::resolveRegion)
                         .distinct()
                         .toList();
-        List<Offer> offers = group.exchange(createOffer(options, targets), Offer.class);
+        List<Offer> offers = group.exchangeValues(createOffer(options, targets), Offer.class);
         for (Offer offer : offers) {
             options.getSharedFlags()
-                    .forEach((flag, value) ->
-                            require(value.equals(offer.flags().get(flag)), "--" + flag + " differs between processes"));
+                    .forEach((flag, value) -> checkOption(
+                            value.equals(offer.flags().get(flag)), "--" + flag + " differs between processes"));
         }
         int self = options.processIndex;
         List<Integer> writers = findProcesses(offers, Offer::writes, "write in " + targets.home());
@@ -99,7 +100,7 @@ record Assignment(
                 .filter(index -> predicate.test(offers.get(index)))
                 .boxed()
                 .toList();
-        require(!indexes.isEmpty(), "no process has the role " + role + "; check --region and --roles");
+        checkOption(!indexes.isEmpty(), "no process has the role " + role + "; check --region and --roles");
         return indexes;
     }
 }

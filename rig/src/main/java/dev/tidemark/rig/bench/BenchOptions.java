@@ -241,30 +241,33 @@ public final class BenchOptions {
             description = "Of write, search and probe. Default: all.")
     List<ProcessRole> roles = new ArrayList<>();
 
-    void validate() {
-        require(listingCount >= 100, "--listings must be at least 100, got " + listingCount);
-        require(writeRate >= 0 && searchRate >= 0, "--write-rate and --search-rate must not be negative");
-        require(
+    void validateOptions() {
+        checkOption(listingCount >= 100, "--listings must be at least 100, got " + listingCount);
+        checkOption(writeRate >= 0 && searchRate >= 0, "--write-rate and --search-rate must not be negative");
+        checkOption(
                 warmUp.toNanosPart() == 0 && duration.toNanosPart() == 0,
                 "--warm-up and --duration must be whole seconds");
-        require(duration.isPositive() && duration.toDays() == 0, "--duration must be between 1s and 24h");
-        require(!(skipLoad && (loadOnly || replaceIndex)), "--skip-load excludes --load-only and --replace-index");
-        require(checkRatio >= 0 && checkRatio <= 1, "--check-ratio must be between 0 and 1, got " + checkRatio);
-        require(compareRatio >= 0 && compareRatio <= 1, "--compare-ratio must be between 0 and 1, got " + compareRatio);
-        require(processIndex >= 0 && processIndex < processCount, "--process must be from 0 to --processes - 1");
-        require(kills.isEmpty() || clusterDirectory != null, "--kill needs a local cluster's --dir");
-        require(rebuildAt == null || rebuildAt.compareTo(duration) < 0, "--rebuild-at must be less than --duration");
-        require(
+        checkOption(duration.isPositive() && duration.toDays() == 0, "--duration must be between 1s and 24h");
+        checkOption(!(skipLoad && (loadOnly || replaceIndex)), "--skip-load excludes --load-only and --replace-index");
+        checkOption(checkRatio >= 0 && checkRatio <= 1, "--check-ratio must be between 0 and 1, got " + checkRatio);
+        checkOption(
+                compareRatio >= 0 && compareRatio <= 1, "--compare-ratio must be between 0 and 1, got " + compareRatio);
+        checkOption(processIndex >= 0 && processIndex < processCount, "--process must be from 0 to --processes - 1");
+        checkOption(kills.isEmpty() || clusterDirectory != null, "--kill needs a local cluster's --dir");
+        checkOption(
+                rebuildAt == null || rebuildAt.compareTo(duration) < 0, "--rebuild-at must be less than --duration");
+        checkOption(
                 outageAt == null || outageAt.plus(outageDuration).compareTo(duration) <= 0,
                 "--outage-at plus --outage-duration must not exceed --duration");
-        require(
+        checkOption(
                 List.of("auto", "home", "local").contains(rebuildSource),
                 "--rebuild-source must be auto, home or local");
-        require(!openSearch || (rebuildAt == null && outageAt == null), "--opensearch excludes rebuilds and outages");
-        require(
+        checkOption(
+                !openSearch || (rebuildAt == null && outageAt == null), "--opensearch excludes rebuilds and outages");
+        checkOption(
                 workload == Workload.STANDARD || rebuildAt == null || rebuildMappingsFile != null,
                 "--workload marketplace with --rebuild-at needs --rebuild-mappings, because stemmed descriptions match other queries");
-        require(!skipProbes || outageAt == null, "--skip-probes excludes --outage-at");
+        checkOption(!skipProbes || outageAt == null, "--skip-probes excludes --outage-at");
         SearchPhase.parsePhases(this);
     }
 
@@ -273,7 +276,7 @@ public final class BenchOptions {
                 clusterDirectory == null ? Credentials.NONE : LocalCluster.loadCredentials(clusterDirectory));
     }
 
-    static void require(boolean condition, String message) {
+    static void checkOption(boolean condition, String message) {
         if (!condition) {
             throw new IllegalArgumentException(message);
         }

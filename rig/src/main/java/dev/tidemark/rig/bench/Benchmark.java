@@ -42,20 +42,20 @@ public final class Benchmark {
     /** Prints the report to {@code output} and progress to {@code log}. Returns false if any check failed. */
     public static boolean run(BenchOptions options, PrintWriter output, Consumer<String> log)
             throws IOException, InterruptedException {
-        Report report = execute(options, log);
-        report.print(output);
+        Report report = runBenchmark(options, log);
+        report.printReport(output);
         return report.getViolationCount() == 0;
     }
 
-    static Report execute(BenchOptions options, Consumer<String> log) throws IOException, InterruptedException {
-        options.validate();
+    static Report runBenchmark(BenchOptions options, Consumer<String> log) throws IOException, InterruptedException {
+        options.validateOptions();
         Stream.of(options.csvFile, options.stateFile).forEach(Benchmark::requireParentDirectory);
-        Targets targets = Targets.resolve(options);
+        Targets targets = Targets.resolveTargets(options);
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_IO_THREADS);
 
         try (RestClient client = new RestClient(threadCount, options.loadCredentials());
-                ProcessGroup group = ProcessGroup.join(options)) {
-            Assignment assignment = Assignment.negotiate(options, targets, group);
+                ProcessGroup group = ProcessGroup.joinGroup(options)) {
+            Assignment assignment = Assignment.negotiateAssignment(options, targets, group);
             ListingGenerator listings = new ListingGenerator(options.seed, options.listingCount);
             return new Benchmark(new BenchContext(options, targets, group, assignment, client, listings, log))
                     .runPhases();
@@ -64,7 +64,7 @@ public final class Benchmark {
 
     private static void requireParentDirectory(@Nullable Path file) {
         Path directory = file == null ? null : file.toAbsolutePath().getParent();
-        BenchOptions.require(
+        BenchOptions.checkOption(
                 directory == null || Files.isDirectory(directory), "directory " + directory + " does not exist");
     }
 
@@ -112,7 +112,7 @@ public final class Benchmark {
         Measurements allMeasurements = new Measurements();
         Checks allChecks = new Checks();
         List<ProcessResult> results = context.group()
-                .exchange(
+                .exchangeValues(
                         new ProcessResult(recorder.measurements().encodeAll(), checks.getSummaries(), outcome),
                         ProcessResult.class);
         for (ProcessResult result : results) {
@@ -126,7 +126,7 @@ public final class Benchmark {
                 results.stream().map(ProcessResult::outcome).toList());
         report.addChecks(allChecks);
         if (options.csvFile != null) {
-            TimeSeriesFile.write(
+            TimeSeriesFile.writeFile(
                     options.csvFile, allMeasurements, clock, context.targets().getRegions());
         }
         return report;
@@ -155,7 +155,8 @@ public final class Benchmark {
         PartitionState state =
                 partition == null ? null : options.skipLoad ? restoreState(partition) : loadListings(partition);
         long ownCount = state == null ? 0 : state.streamLiveSlots().count();
-        long liveCount = context.group().exchange(ownCount, Long.class).stream().reduce(0L, Long::sum);
+        long liveCount =
+                context.group().exchangeValues(ownCount, Long.class).stream().reduce(0L, Long::sum);
         for (String region : context.assignment().probedRegions()) {
             ListingLoader.awaitListingCount(
                     context.getIndex(), context.openRegion(region), liveCount, options.settleTimeout);
@@ -170,7 +171,7 @@ public final class Benchmark {
         RestResponse existing = home.executeWithRetries(RestRequest.create("GET", path), options.settleTimeout);
         if (existing.status() != 404) {
             existing.requireJson();
-            BenchOptions.require(
+            BenchOptions.checkOption(
                     options.replaceIndex,
                     "index [" + options.indexName + "] exists; pass --skip-load, --replace-index or another --index");
             home.execute(RestRequest.create("DELETE", path)).requireJson();
@@ -194,7 +195,7 @@ public final class Benchmark {
         // The first page holds the most frequently written listings, so any unrecorded run shows there.
         Checks sampleChecks = new Checks();
         context.createComparison(context.targets().home(), sampleChecks).compareListings(state, Double.MIN_NORMAL);
-        BenchOptions.require(
+        BenchOptions.checkOption(
                 sampleChecks.getViolationCount() == 0,
                 "index [" + options.indexName
                         + "] is not in the state that --seed, --listings and --state describe; after a run that wrote, --skip-load needs that run's --state file");
@@ -213,7 +214,7 @@ public final class Benchmark {
 
     /** Each region is compared by the process that probes it, so that no listing crosses the WAN. */
     private void compareFinalState(PartitionState[] ownStates) throws IOException {
-        List<PartitionState> states = context.group().exchange(ownStates, PartitionState[].class).stream()
+        List<PartitionState> states = context.group().exchangeValues(ownStates, PartitionState[].class).stream()
                 .flatMap(Arrays::stream)
                 .toList();
         long liveCount = states.stream()

@@ -43,7 +43,7 @@ final class Checks {
         return tallies.get(check.ordinal());
     }
 
-    void verify(Check check, boolean passed, Supplier<String> description) {
+    void recordCheck(Check check, boolean passed, Supplier<String> description) {
         Tally tally = getTally(check);
         tally.checkedCount().increment();
         if (!passed) {
@@ -53,7 +53,7 @@ final class Checks {
     }
 
     void reportViolation(Check check, String description) {
-        verify(check, false, () -> description);
+        recordCheck(check, false, () -> description);
     }
 
     private synchronized void addExample(Tally tally, Supplier<String> description) {

@@ -1,6 +1,6 @@
 package dev.tidemark.rig.bench;
 
-import static dev.tidemark.rig.bench.BenchOptions.require;
+import static dev.tidemark.rig.bench.BenchOptions.checkOption;
 
 import dev.tidemark.rig.workload.SearchQuery.Workload;
 import java.nio.file.Path;
@@ -109,15 +109,16 @@ public final class CompareOptions {
     @Option(names = "--opensearch-java-option", paramLabel = "OPTION", description = "A further JVM option.")
     List<String> openSearchJavaOptions = new ArrayList<>();
 
-    void validate() {
-        require(
+    void validateOptions() {
+        checkOption(
                 openSearchHome != null || !includesEngine(Engine.OPENSEARCH),
                 "expected --opensearch-home or TIDEMARK_OPENSEARCH_HOME; .ci/install-opensearch DIR installs it");
-        require(getWriteRate() > 0 && searchRate > 0, "--write-rate and --search-rate must be positive");
-        require(roundCount >= 1 && classRoundCount >= 0, "--rounds must be positive, and --class-rounds not negative");
-        require(writeDuration.toSeconds() >= 1, "--write-duration must be at least 1s");
-        require(replicaCount >= 0, "--replicas must not be negative, got " + replicaCount);
-        require(
+        checkOption(getWriteRate() > 0 && searchRate > 0, "--write-rate and --search-rate must be positive");
+        checkOption(
+                roundCount >= 1 && classRoundCount >= 0, "--rounds must be positive, and --class-rounds not negative");
+        checkOption(writeDuration.toSeconds() >= 1, "--write-duration must be at least 1s");
+        checkOption(replicaCount >= 0, "--replicas must not be negative, got " + replicaCount);
+        checkOption(
                 clusterDirectory == null || (!secure && settings.isEmpty()),
                 "--dir excludes --secure and --set; pass them to 'local up'");
     }

@@ -25,7 +25,7 @@ public final class Comparison {
 
     /** Returns false if a check failed or the answers differ. After an exception, the logs and the data remain. */
     public static boolean run(CompareOptions options, PrintWriter output, Consumer<String> log) throws IOException {
-        options.validate();
+        options.validateOptions();
         Path directory = Files.createTempDirectory("tidemark-compare");
         log.accept("logs and data are in " + directory);
         ObjectNode json = Json.MAPPER.createObjectNode();

@@ -16,7 +16,7 @@ final class CompressedCbor {
 
     private CompressedCbor() {}
 
-    static byte[] encode(Object value) throws IOException {
+    static byte[] encodeValue(Object value) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         bytes.write(FORMAT_VERSION);
         try (OutputStream output = new ZstdOutputStream(bytes).setChecksum(true)) {
@@ -26,7 +26,7 @@ final class CompressedCbor {
     }
 
     /** {@code origin} names the file or the process in an error. */
-    static <T> T decode(byte[] bytes, Class<T> type, String origin) throws IOException {
+    static <T> T decodeValue(byte[] bytes, Class<T> type, String origin) throws IOException {
         if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
             throw new IOException(origin + " is not in bench format version " + FORMAT_VERSION);
         }

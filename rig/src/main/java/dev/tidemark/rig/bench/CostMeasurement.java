@@ -48,7 +48,7 @@ final class CostMeasurement {
     }
 
     private JsonNode runBench(BenchOptions bench) throws IOException, InterruptedException {
-        Report report = Benchmark.execute(bench, log);
+        Report report = Benchmark.runBenchmark(bench, log);
         report.getViolationNotes().forEach(log);
         result.put("violations", result.path("violations").asLong() + report.getViolationCount());
         return report.getJson();
@@ -124,9 +124,9 @@ final class CostMeasurement {
 
     private static ObjectNode putCost(ObjectNode entry, Map<String, Double> microsByRole) {
         microsByRole.remove(ResourceSampler.GENERATOR);
-        entry.put("cpu_us", Report.round(microsByRole.values().stream().reduce(0.0, Double::sum)));
+        entry.put("cpu_us", Report.roundValue(microsByRole.values().stream().reduce(0.0, Double::sum)));
         microsByRole.forEach(
-                (role, micros) -> entry.withObjectProperty("cpu_us_by_role").put(role, Report.round(micros)));
+                (role, micros) -> entry.withObjectProperty("cpu_us_by_role").put(role, Report.roundValue(micros)));
         return entry;
     }
 

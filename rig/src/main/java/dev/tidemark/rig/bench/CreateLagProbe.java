@@ -41,7 +41,8 @@ final class CreateLagProbe {
                             "POST",
                             index.getPath("/_search"),
                             Map.of("size", ids.size(), "_source", false, "query", query));
-                    pendingRequests.track(monitor.sendRead(target, request, "probe", scheduledNanos, this::recordLags));
+                    pendingRequests.trackRequest(
+                            monitor.sendRead(target, request, "probe", scheduledNanos, this::recordLags));
                 });
         pendingRequests.awaitAll();
     }

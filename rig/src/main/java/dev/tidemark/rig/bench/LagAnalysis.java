@@ -53,7 +53,7 @@ final class LagAnalysis {
                 long seqNo =
                         getAcknowledgedSeqNo(seen.sentTime() - seen.lagMillis() * 1_000_000 - log.clockErrorNanos());
                 recorder.checks()
-                        .verify(
+                        .recordCheck(
                                 Check.LAG_BOUND,
                                 seen.watermark() >= seqNo,
                                 () -> recorder.formatTime(seen.sentTime()) + " " + log.region() + " reported lag_ms "
@@ -78,7 +78,7 @@ final class LagAnalysis {
             long seenTime = watermarkTimes.findTime(seqNo);
             if (seenTime == FirstSeenTimes.NEVER) {
                 recorder.checks()
-                        .verify(Check.MAX_LAG, false, () -> "seq_no " + seqNo + " never reached " + log.region());
+                        .recordCheck(Check.MAX_LAG, false, () -> "seq_no " + seqNo + " never reached " + log.region());
                 continue;
             }
             long lagNanos = seenTime - scheduledTime;
@@ -86,7 +86,7 @@ final class LagAnalysis {
             recorder.measurements().recordNanos(exempt ? outageLagSeries : lagSeries, scheduledTime, lagNanos, 1);
             if (!exempt && scheduledTime >= measuredStartTime) {
                 recorder.checks()
-                        .verify(
+                        .recordCheck(
                                 Check.MAX_LAG,
                                 lagNanos <= maxLagNanos,
                                 () -> "seq_no " + seqNo + ", scheduled " + recorder.formatTime(scheduledTime)

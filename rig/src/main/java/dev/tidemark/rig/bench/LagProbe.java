@@ -80,7 +80,7 @@ final class LagProbe {
                         .run(
                                 Duration.ofDays(7),
                                 () -> request,
-                                (probe, scheduledNanos) -> pendingRequests.track(
+                                (probe, scheduledNanos) -> pendingRequests.trackRequest(
                                         monitor.sendRead(target, probe, "probe", scheduledNanos, this::logRead))));
     }
 
@@ -107,13 +107,13 @@ final class LagProbe {
     }
 
     /** Keeps probing until the watermark reaches {@code seqNo} or {@code deadlineNanos} passes, then stops. */
-    Log finish(long seqNo, long deadlineNanos) throws IOException, InterruptedException {
+    Log finishProbing(long seqNo, long deadlineNanos) throws IOException, InterruptedException {
         while (maxWatermark.get() < seqNo && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(INTERVAL);
         }
         cancel();
         thread.join();
         pendingRequests.awaitAll();
-        return new Log(monitor.getRegion(), 0, observations, tickSampler.finish());
+        return new Log(monitor.getRegion(), 0, observations, tickSampler.finishSampling());
     }
 }

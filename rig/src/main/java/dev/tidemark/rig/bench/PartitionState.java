@@ -24,8 +24,9 @@ record PartitionState(
     }
 
     static PartitionState readFile(Path file, long seed, long loadedCount, Partition partition) throws IOException {
-        PartitionState state = CompressedCbor.decode(Files.readAllBytes(file), PartitionState.class, file.toString());
-        BenchOptions.require(
+        PartitionState state =
+                CompressedCbor.decodeValue(Files.readAllBytes(file), PartitionState.class, file.toString());
+        BenchOptions.checkOption(
                 state.seed == seed && state.loadedCount == loadedCount && state.partition.equals(partition),
                 file + " is for --seed " + state.seed + ", --listings " + state.loadedCount + " and writer "
                         + state.partition.index() + " of " + state.partition.count());
@@ -33,7 +34,7 @@ record PartitionState(
     }
 
     void writeFile(Path file) throws IOException {
-        Files.write(file, CompressedCbor.encode(this));
+        Files.write(file, CompressedCbor.encodeValue(this));
     }
 
     /** Returns a copy in which the added slots are absent. */

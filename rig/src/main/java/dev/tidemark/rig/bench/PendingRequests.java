@@ -11,7 +11,7 @@ final class PendingRequests {
     private final AtomicLong pendingCount = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
 
-    void track(CompletableFuture<?> handled) {
+    void trackRequest(CompletableFuture<?> handled) {
         pendingCount.incrementAndGet();
         handled.whenComplete((_, failure) -> {
             firstFailure.compareAndSet(null, failure);

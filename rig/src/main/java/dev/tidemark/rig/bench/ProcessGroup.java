@@ -69,14 +69,14 @@ final class ProcessGroup implements AutoCloseable {
         this.peers = peers;
     }
 
-    static ProcessGroup join(BenchOptions options) throws IOException {
+    static ProcessGroup joinGroup(BenchOptions options) throws IOException {
         if (options.processCount == 1) {
             return new ProcessGroup(options, List.of());
         }
         URI uri = URI.create("tcp://" + options.coordinator);
-        BenchOptions.require(uri.getPort() > 0, "--processes needs --coordinator HOST:PORT");
+        BenchOptions.checkOption(uri.getPort() > 0, "--processes needs --coordinator HOST:PORT");
         InetSocketAddress address = new InetSocketAddress(uri.getHost(), uri.getPort());
-        BenchOptions.require(
+        BenchOptions.checkOption(
                 !address.isUnresolved(), "cannot resolve the host of --coordinator " + options.coordinator);
         if (options.processIndex == 0) {
             return new ProcessGroup(options, acceptPeers(address, options.processCount, options.settleTimeout));
@@ -128,12 +128,12 @@ final class ProcessGroup implements AutoCloseable {
     }
 
     /** Returns every process's value, in process order. */
-    <T> List<T> exchange(T value, Class<T> type) throws IOException {
+    <T> List<T> exchangeValues(T value, Class<T> type) throws IOException {
         if (processCount == 1) {
             return List.of(value);
         }
         byte[][] frames = new byte[processCount][];
-        frames[processIndex] = CompressedCbor.encode(value);
+        frames[processIndex] = CompressedCbor.encodeValue(value);
         if (processIndex == 0) {
             forEachPeer(index -> frames[index + 1] = peers.get(index).readFrame());
             forEachPeer(index -> peers.get(index).writeFrames(Arrays.asList(frames)));
@@ -147,13 +147,13 @@ final class ProcessGroup implements AutoCloseable {
         }
         List<T> values = new ArrayList<>();
         for (int index = 0; index < processCount; index++) {
-            values.add(CompressedCbor.decode(frames[index], type, "the message of process " + index));
+            values.add(CompressedCbor.decodeValue(frames[index], type, "the message of process " + index));
         }
         return values;
     }
 
     void awaitBarrier() throws IOException {
-        exchange(true, Boolean.class);
+        exchangeValues(true, Boolean.class);
     }
 
     /** Estimates the offset as NTP does, from the round trip with the least delay. */

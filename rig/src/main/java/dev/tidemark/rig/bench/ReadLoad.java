@@ -43,7 +43,7 @@ record ReadLoad(
                                     ? Optional.of(createSearch(mix, checkRatio, random))
                                     : Optional.empty();
                         },
-                        (search, scheduledNanos) -> pendingRequests.track(monitor.sendRead(
+                        (search, scheduledNanos) -> pendingRequests.trackRequest(monitor.sendRead(
                                 target, search.request(), "search", scheduledNanos, read -> {
                                     SearchQuery query = search.query();
                                     String name = Series.SEARCH + read.region() + "/"
@@ -63,7 +63,7 @@ record ReadLoad(
                 .run(
                         recorder.clock().getTotalDuration(),
                         () -> createSearch(defaultMix, 1, random),
-                        (search, scheduledNanos) -> pendingRequests.track(monitor.sendRead(
+                        (search, scheduledNanos) -> pendingRequests.trackRequest(monitor.sendRead(
                                 target,
                                 search.request(),
                                 "sample",
@@ -90,7 +90,7 @@ record ReadLoad(
                     "ids", Map.of("values", ids.stream().map(String::valueOf).toList()));
             RestRequest request = RestRequest.create(
                     "POST", index.getPath("/_search"), Map.of("size", SAMPLE_SIZE, "version", true, "query", query));
-            pendingRequests.track(monitor.sendRead(
+            pendingRequests.trackRequest(monitor.sendRead(
                     target, request, "sample", scheduledNanos, read -> checker.checkSample(read, ids)));
         });
         pendingRequests.awaitAll();

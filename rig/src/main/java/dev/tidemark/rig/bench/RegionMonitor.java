@@ -67,7 +67,7 @@ final class RegionMonitor {
         String stale = response.headers().get("X-Tidemark-Stale");
         boolean expectedStale = lagMillis == UNKNOWN || lagMillis > options.staleAfter.toMillis();
         recorder.checks()
-                .verify(
+                .recordCheck(
                         Check.STALE_LABEL,
                         String.valueOf(expectedStale).equals(stale),
                         () -> describeResponse(response) + " has stale=" + stale + " with lag_ms=" + lagMillis
@@ -78,7 +78,7 @@ final class RegionMonitor {
     private long checkOrder(Check check, RestResponse response, String header, long minimum, AtomicLong maximum) {
         long value = parseNumber(response.headers().get(header));
         recorder.checks()
-                .verify(
+                .recordCheck(
                         check,
                         value != UNKNOWN && value >= minimum,
                         () -> describeResponse(response) + " has " + header + " "

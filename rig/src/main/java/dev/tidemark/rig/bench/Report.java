@@ -46,8 +46,8 @@ final class Report {
                 .put("opensearch", options.openSearch);
         if (!options.skipLoad) {
             json.putObject("load")
-                    .put("seconds", round(loadSeconds))
-                    .put("listings_per_s", round(options.listingCount / loadSeconds));
+                    .put("seconds", roundValue(loadSeconds))
+                    .put("listings_per_s", roundValue(options.listingCount / loadSeconds));
             addNote("load: %,d listings searchable in every region after %.1f s", options.listingCount, loadSeconds);
         }
     }
@@ -141,7 +141,8 @@ final class Report {
                     double micros = ownPhases.stream()
                             .mapToDouble(phase -> phase.sumBeyondBaseline(phases, measurements, Series.CPU + roles))
                             .sum();
-                    json.withObject(pointer + "/us_per_search").put(roles, round(micros / searches.getTotalCount()));
+                    json.withObject(pointer + "/us_per_search")
+                            .put(roles, roundValue(micros / searches.getTotalCount()));
                 }
                 addNote("CPU us per search in phase %s: %s", mix.name(), json.at(pointer + "/us_per_search"));
             }
@@ -155,7 +156,7 @@ final class Report {
         }
         ObjectNode row = json.withObject(pointer)
                 .put("count", count)
-                .put("per_s", round((double) count / window.getSecondCount()))
+                .put("per_s", roundValue((double) count / window.getSecondCount()))
                 .put("p50_ms", toMillis(histogram, 50))
                 .put("p90_ms", toMillis(histogram, 90))
                 .put("p99_ms", toMillis(histogram, 99))
@@ -193,12 +194,12 @@ final class Report {
             double micros = (double)
                     measurements.sumSeries(Series.CPU + roles, measured).getTotalCount();
             double cores = micros / 1e6 / measured.getSecondCount();
-            ObjectNode entry = json.withObjectProperty("cpu").putObject(roles).put("cores", round(cores));
+            ObjectNode entry = json.withObjectProperty("cpu").putObject(roles).put("cores", roundValue(cores));
             if (writeCount > 0) {
-                entry.put("us_per_write", round(micros / writeCount));
+                entry.put("us_per_write", roundValue(micros / writeCount));
             }
             if (searchCount > 0) {
-                entry.put("us_per_search", round(micros / searchCount));
+                entry.put("us_per_search", roundValue(micros / searchCount));
             }
             addNote("CPU of %s: %s", roles, entry);
         }
@@ -216,7 +217,7 @@ final class Report {
                 double bytesPerWrite = writeCount == 0 ? 0 : (double) liveBytes / writeCount;
                 json.withObjectProperty("wan")
                         .putObject(region)
-                        .put("live_bytes_per_write", round(bytesPerWrite))
+                        .put("live_bytes_per_write", roundValue(bytesPerWrite))
                         .put("live_bytes", liveBytes)
                         .put("bulk_bytes", bulkBytes);
                 addNote("WAN to %s: %.0f live bytes per write, %,d bulk bytes", region, bytesPerWrite, bulkBytes);
@@ -232,10 +233,10 @@ final class Report {
             boolean underLoad = endSecond <= measured.toSecond();
             ObjectNode rebuild = json.putObject("rebuild")
                     .put("source", options.rebuildSource)
-                    .put("seconds", round(seconds))
+                    .put("seconds", roundValue(seconds))
                     .put("ended_under_load", underLoad);
             rebuildSeconds.forEach((region, value) ->
-                    rebuild.withObjectProperty("seconds_by_region").put(region, round(value)));
+                    rebuild.withObjectProperty("seconds_by_region").put(region, roundValue(value)));
             addNote("rebuild: %.1f s%s", seconds, underLoad ? "" : ", of which the end ran without traffic");
             Window before = new Window(measured.fromSecond(), startSecond);
             Window during = new Window(startSecond, Math.min(endSecond, measured.toSecond()));
@@ -253,10 +254,10 @@ final class Report {
                     .mapToLong(TrafficRun.Outcome::catchUpNanos)
                     .max()
                     .orElse(-1);
-            Double seconds = catchUpNanos < 0 ? null : round(catchUpNanos / 1e9);
+            Double seconds = catchUpNanos < 0 ? null : roundValue(catchUpNanos / 1e9);
             json.putObject("outage")
                     .put("region", region)
-                    .put("duration_s", round(options.outageDuration.toMillis() / 1e3))
+                    .put("duration_s", roundValue(options.outageDuration.toMillis() / 1e3))
                     .put("catch_up_s", seconds);
             addNote("catch-up of %s after its outage: %s", region, seconds == null ? "unfinished" : seconds + " s");
             addRow(
@@ -275,7 +276,7 @@ final class Report {
         }
         json.put(
                 "clock_error_bound_ms",
-                round(outcomes.stream()
+                roundValue(outcomes.stream()
                                 .mapToLong(TrafficRun.Outcome::clockErrorNanos)
                                 .max()
                                 .orElse(0)
@@ -315,7 +316,7 @@ final class Report {
     }
 
     /** The JSON object is the last line. */
-    void print(PrintWriter output) {
+    void printReport(PrintWriter output) {
         if (!rows.isEmpty()) {
             output.println(
                     ROW_FORMAT.formatted("", "count", "per s", "p50 ms", "p90 ms", "p99 ms", "p99.9 ms", "max ms"));
@@ -333,10 +334,10 @@ final class Report {
     }
 
     static double toMillis(Histogram histogram, double percentile) {
-        return round(histogram.getValueAtPercentile(percentile) / 1e3);
+        return roundValue(histogram.getValueAtPercentile(percentile) / 1e3);
     }
 
-    static double round(double value) {
+    static double roundValue(double value) {
         return Math.round(value * 100) / 100.0;
     }
 }

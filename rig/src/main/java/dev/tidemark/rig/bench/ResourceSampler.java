@@ -50,7 +50,7 @@ final class ResourceSampler {
         Map<Long, String> namesByPid = new HashMap<>();
         options.cpuProcessIds.forEach((name, pid) -> namesByPid.put(pid, name));
         if (options.processIndex == 0 && options.clusterDirectory != null) {
-            for (Endpoints.Node node : Endpoints.read(options.clusterDirectory.resolve("endpoints.json"))
+            for (Endpoints.Node node : Endpoints.readFile(options.clusterDirectory.resolve("endpoints.json"))
                     .nodes()
                     .values()) {
                 String roles = node.roles().stream()

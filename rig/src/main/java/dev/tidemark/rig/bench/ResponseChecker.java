@@ -59,7 +59,7 @@ final class ResponseChecker implements AutoCloseable {
     void checkSearch(Read read, SearchQuery query) {
         submitCheck(read, page -> {
             String problem = findQueryProblem(page, query);
-            checks.verify(
+            checks.recordCheck(
                     Check.HIT_QUERY, problem.isEmpty(), () -> describeRead(read) + problem + " for " + query.toJson());
             page.hits().forEach(hit -> checkState(Check.HIT_STATE, read, hit));
         });
@@ -87,7 +87,7 @@ final class ResponseChecker implements AutoCloseable {
         }
         // Every write that the response reflects was added to the history before it was sent, and so before now.
         int writeCount = writeLoad == null ? 0 : writeLoad.getHistory().getWriteCount();
-        pendingChecks.track(CompletableFuture.runAsync(
+        pendingChecks.trackRequest(CompletableFuture.runAsync(
                 () -> {
                     while (writeLoad != null
                             && !writeLoad.getHistory().isCompletedThrough(writeCount)
@@ -121,7 +121,7 @@ final class ResponseChecker implements AutoCloseable {
         }
         Expectation expectation =
                 writeLoad.getHistory().getExpectation(writeLoad.getPartition().toSlot(hit.id()), read.watermark());
-        checks.verify(
+        checks.recordCheck(
                 check,
                 expectation.findState(listings, hit).isPresent(),
                 () -> describeRead(read) + expectation.describeMismatch(listings, hit));

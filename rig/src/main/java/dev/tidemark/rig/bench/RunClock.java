@@ -14,9 +14,9 @@ record RunClock(long startNanos, Duration warmUp, Duration duration, ClockSample
     static RunClock agreeOnStart(ProcessGroup group, BenchOptions options) throws IOException {
         ClockSample sample = group.sampleClock();
         long errorNanos =
-                group.exchange(sample.errorNanos(), Long.class).stream().reduce(0L, Math::max);
+                group.exchangeValues(sample.errorNanos(), Long.class).stream().reduce(0L, Math::max);
         long proposedNanos = System.nanoTime() + START_DELAY.toNanos() + 4 * errorNanos;
-        long sharedStartNanos = group.exchange(proposedNanos, Long.class).getFirst();
+        long sharedStartNanos = group.exchangeValues(proposedNanos, Long.class).getFirst();
         return new RunClock(sharedStartNanos - sample.offsetNanos(), options.warmUp, options.duration, sample);
     }
 

@@ -1,6 +1,6 @@
 package dev.tidemark.rig.bench;
 
-import static dev.tidemark.rig.bench.BenchOptions.require;
+import static dev.tidemark.rig.bench.BenchOptions.checkOption;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Role;
@@ -60,17 +60,17 @@ final class RunEvents {
         Duration outageAt = options.outageAt;
         if (outageAt != null) {
             String region = targets.resolveRegion(options.outageRegion);
-            require(!region.equals(targets.home()), "--outage-region must not be the home region " + region);
+            checkOption(!region.equals(targets.home()), "--outage-region must not be the home region " + region);
             events.add(recorder -> runOutage(region, outageAt, recorder.clock()));
         }
         for (String kill : options.kills) {
             String[] parts = kill.split("@", -1);
-            require(parts.length == 2, "expected --kill NODE@TIME, such as leader@10s, got [" + kill + "]");
+            checkOption(parts.length == 2, "expected --kill NODE@TIME, such as leader@10s, got [" + kill + "]");
             Duration killAt = Units.parseDuration(parts[1]);
-            require(
+            checkOption(
                     killAt.compareTo(options.duration) < 0,
                     "the time of --kill " + kill + " must be less than --duration");
-            require(
+            checkOption(
                     KILL_TARGETS.contains(parts[0])
                             || attachCluster().getEndpoints().nodes().containsKey(parts[0]),
                     "--kill expects a node's name or one of " + KILL_TARGETS + ", got [" + parts[0] + "]");
@@ -136,7 +136,8 @@ final class RunEvents {
             if (List.of("active", "failed", "aborted").contains(state)
                     || clock.getRunTime() - progressTime > options.settleTimeout.toNanos()) {
                 recorder.checks()
-                        .verify(Check.EVENT, state.equals("active"), () -> "the rebuild did not finish: " + status);
+                        .recordCheck(
+                                Check.EVENT, state.equals("active"), () -> "the rebuild did not finish: " + status);
                 return;
             }
         }

@@ -16,17 +16,17 @@ record SearchPhase(SearchMix mix, Window window) {
         int second = (int) options.warmUp.toSeconds();
         for (String text : options.searchPhases) {
             String[] parts = text.split(":", -1);
-            BenchOptions.require(
+            BenchOptions.checkOption(
                     parts.length == 2, "expected --search-phases MIX:TIME, such as unique:20s, got [" + text + "]");
             Duration duration = Units.parseDuration(parts[1]);
-            BenchOptions.require(
+            BenchOptions.checkOption(
                     duration.toNanosPart() == 0 && duration.toSeconds() >= 2,
                     "a search phase must last 2 or more whole seconds, got [" + text + "]");
             Window window = new Window(second, second + (int) duration.toSeconds());
             phases.add(new SearchPhase(SearchMix.parseName(parts[0]), window));
             second = window.toSecond();
         }
-        BenchOptions.require(
+        BenchOptions.checkOption(
                 second <= options.warmUp.plus(options.duration).toSeconds(),
                 "--search-phases must not be longer than --duration");
         return phases;

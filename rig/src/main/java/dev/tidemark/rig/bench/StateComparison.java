@@ -117,7 +117,7 @@ record StateComparison(
                 .requireJson()
                 .path("count")
                 .asLong(-1);
-        checks.verify(
+        checks.recordCheck(
                 Check.FINAL_STATE,
                 count == expectedCount,
                 () -> region + " counts " + count + " listings, expected " + expectedCount);
@@ -125,7 +125,7 @@ record StateComparison(
 
     private Optional<ListingState> checkListing(Expectation expectation, Hit hit) {
         Optional<ListingState> found = expectation.findState(listings, hit);
-        checks.verify(
+        checks.recordCheck(
                 Check.FINAL_STATE,
                 found.isPresent(),
                 () -> region + ": " + expectation.describeMismatch(listings, hit));

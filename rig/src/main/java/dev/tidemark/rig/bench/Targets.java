@@ -1,6 +1,6 @@
 package dev.tidemark.rig.bench;
 
-import static dev.tidemark.rig.bench.BenchOptions.require;
+import static dev.tidemark.rig.bench.BenchOptions.checkOption;
 
 import dev.tidemark.rig.local.Endpoints;
 import java.io.IOException;
@@ -16,11 +16,11 @@ import java.util.stream.Stream;
 record Targets(String home, String farthest, Map<String, List<URI>> gatewaysByRegion) {
     static final String FARTHEST = "farthest";
 
-    static Targets resolve(BenchOptions options) throws IOException {
+    static Targets resolveTargets(BenchOptions options) throws IOException {
         Path file = options.clusterDirectory != null
                 ? options.clusterDirectory.resolve("endpoints.json")
                 : options.endpointsFile;
-        require(
+        checkOption(
                 (file == null) != options.urlsByRegion.isEmpty()
                         && (options.clusterDirectory == null || options.endpointsFile == null),
                 "expected exactly one of --dir, --endpoints and --url");
@@ -31,9 +31,9 @@ record Targets(String home, String farthest, Map<String, List<URI>> gatewaysByRe
             List<String> regions = List.copyOf(gateways.keySet());
             return new Targets(regions.getFirst(), regions.getLast(), gateways);
         }
-        Endpoints endpoints = Endpoints.read(file);
+        Endpoints endpoints = Endpoints.readFile(file);
         endpoints.regions().forEach((name, region) -> gateways.put(name, region.gateways()));
-        require(gateways.containsKey(endpoints.home()), file + " lists no gateways for its home region");
+        checkOption(gateways.containsKey(endpoints.home()), file + " lists no gateways for its home region");
         return new Targets(endpoints.home(), findFarthestRegion(endpoints), gateways);
     }
 
@@ -56,7 +56,8 @@ record Targets(String home, String farthest, Map<String, List<URI>> gatewaysByRe
     /** Resolves {@link #FARTHEST}, and rejects an unknown region. */
     String resolveRegion(String name) {
         String region = name.equals(FARTHEST) ? farthest : name;
-        require(gatewaysByRegion.containsKey(region), "unknown region [" + name + "]; expected one of " + getRegions());
+        checkOption(
+                gatewaysByRegion.containsKey(region), "unknown region [" + name + "]; expected one of " + getRegions());
         return region;
     }
 }

@@ -45,7 +45,7 @@ final class TickSampler {
         thread.interrupt();
     }
 
-    List<TickEvent> finish() throws InterruptedException {
+    List<TickEvent> finishSampling() throws InterruptedException {
         cancel();
         thread.join();
         takeSample();

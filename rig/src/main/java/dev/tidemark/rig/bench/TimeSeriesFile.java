@@ -15,7 +15,8 @@ import org.HdrHistogram.Histogram;
 final class TimeSeriesFile {
     private TimeSeriesFile() {}
 
-    static void write(Path file, Measurements measurements, RunClock clock, List<String> regions) throws IOException {
+    static void writeFile(Path file, Measurements measurements, RunClock clock, List<String> regions)
+            throws IOException {
         List<String> lines = new ArrayList<>();
         for (int second = 0; second < clock.getTotalDuration().toSeconds(); second++) {
             Map<String, Object> row = new LinkedHashMap<>();

@@ -46,7 +46,7 @@ public final class TimeSeriesPlot {
             List<CSVRecord> rows = parser.stream()
                     .filter(row -> Integer.parseInt(row.get("second")) >= 0)
                     .toList();
-            BenchOptions.require(!rows.isEmpty(), "it has no rows after the warm-up");
+            BenchOptions.checkOption(!rows.isEmpty(), "it has no rows after the warm-up");
             TimeSeriesPlot plot = new TimeSeriesPlot(rows);
             return plot.drawPanels(title, plot.listPanels(parser.getHeaderNames()), labelsBySecond);
         } catch (IllegalArgumentException e) {

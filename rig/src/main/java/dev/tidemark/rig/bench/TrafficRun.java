@@ -55,12 +55,12 @@ final class TrafficRun {
             ParallelTasks.runAll(
                     tasks.size(), tasks.size(), index -> tasks.get(index).run(recorder));
             long ownSeqNo = writeLoad == null ? 0 : writeLoad.getHistory().getMaxSeqNo();
-            long maxSeqNo =
-                    context.group().exchange(ownSeqNo, Long.class).stream().reduce(0L, Math::max);
+            long maxSeqNo = context.group().exchangeValues(ownSeqNo, Long.class).stream()
+                    .reduce(0L, Math::max);
             long deadlineNanos = System.nanoTime() + options.settleTimeout.toNanos();
             List<LagProbe.Log> logs = new ArrayList<>();
             for (LagProbe probe : probes) {
-                logs.add(probe.finish(maxSeqNo, deadlineNanos));
+                logs.add(probe.finishProbing(maxSeqNo, deadlineNanos));
             }
             checker.getPendingChecks().awaitAll();
             return analyzeLag(logs);
@@ -185,7 +185,7 @@ final class TrafficRun {
         LagProbe.Log[] sharedLogs = ownLogs.stream()
                 .map(log -> log.shiftTimes(time -> clock.getDriftNanos(time, lastSample), errorNanos))
                 .toArray(LagProbe.Log[]::new);
-        List<LagProbe.Log> logs = context.group().exchange(sharedLogs, LagProbe.Log[].class).stream()
+        List<LagProbe.Log> logs = context.group().exchangeValues(sharedLogs, LagProbe.Log[].class).stream()
                 .flatMap(Arrays::stream)
                 .map(log -> log.shiftTimes(time -> -clock.getDriftNanos(time, lastSample), errorNanos))
                 .toList();

@@ -53,7 +53,8 @@ final class WriteHistory {
     WriteHistory(PartitionState initialState, double writesPerSecond, Duration duration, boolean deletesAreFinal) {
         // The margin exceeds 10 standard deviations of the number of Poisson arrivals at any rate and duration.
         long capacity = (long) (writesPerSecond * duration.toSeconds() * 1.05) + 100_000;
-        BenchOptions.require(capacity < 1 << 30, "--write-rate times --duration must be below a billion per writer");
+        BenchOptions.checkOption(
+                capacity < 1 << 30, "--write-rate times --duration must be below a billion per writer");
         this.initialState = initialState;
         this.deletesAreFinal = deletesAreFinal;
         kinds = new Write.Kind[(int) capacity];

@@ -75,7 +75,7 @@ final class WriteLoad {
     private void sendBatch(WriteBatch batch, long scheduledNanos, RestTarget home, Recorder recorder) {
         List<Write> writes = batch.writes();
         writes.forEach(write -> history.addWrite(write, recorder.clock().toRunTime(scheduledNanos)));
-        pendingRequests.track(home.send(batch.request()).handle((response, failure) -> {
+        pendingRequests.trackRequest(home.send(batch.request()).handle((response, failure) -> {
             if (failure != null) {
                 completeWrites(
                         writes,
@@ -122,7 +122,7 @@ final class WriteLoad {
                     ? history.isRejectionExplained(write) || (result.status() == 409 && !history.areDeletesFinal())
                     : write.kind() == Write.Kind.PRICE_CHANGE;
             recorder.checks()
-                    .verify(
+                    .recordCheck(
                             Check.WRITE_RESULT,
                             explained,
                             () -> recorder.formatTime(scheduledTime) + " " + write.kind() + " of live listing "

@@ -24,7 +24,7 @@ public record Endpoints(String home, Map<String, Region> regions, Map<String, No
             long pid,
             @JsonProperty("data_dir") String dataDir) {}
 
-    public static Endpoints read(Path file) {
+    public static Endpoints readFile(Path file) {
         try {
             return Json.MAPPER.readValue(Files.readAllBytes(file), Endpoints.class);
         } catch (IOException e) {

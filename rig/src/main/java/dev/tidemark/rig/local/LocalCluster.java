@@ -101,7 +101,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Endpoints getEndpoints() {
-        return Endpoints.read(directory.getEndpointsFile());
+        return Endpoints.readFile(directory.getEndpointsFile());
     }
 
     public Topology getTopology() {

@@ -166,7 +166,7 @@ final class FaultInjector {
         scheduleUndo(1, () -> workload.createIndex(indexName));
     }
 
-    /** It runs at most once, because it takes as long as all other faults together. */
+    /** This fault runs at most once, because it takes as long as all other faults together. */
     private void injectIsolatedPowerLoss(String region) {
         if (!isolatedPowerLossInjected) {
             isolatedPowerLossInjected = true;

@@ -70,7 +70,7 @@ final class LogNode implements ReplicatedLog, DocumentReader {
         installState(disks.storedEntryCount);
         process.schedulePeriodically(FLUSH_INTERVAL, () -> {
             int entryCount = appliedEntryCount;
-            channel.sync().thenRun(() -> disks.storedEntryCount = entryCount);
+            channel.syncLog().thenRun(() -> disks.storedEntryCount = entryCount);
         });
         context.endpoint()
                 .onRequest(
@@ -201,14 +201,14 @@ final class LogNode implements ReplicatedLog, DocumentReader {
             LogEntry entry = history.getEntry(appliedEntryCount++);
             receipts.addEntry(entry);
             timeline.addBatch(process.getNanoTime(), entry.batch().lastSeqNo(), entry.cost());
-            channel.append(entry.batch());
+            channel.appendBatch(entry.batch());
         }
     }
 
     private void installState(int entryCount) {
         appliedEntryCount = entryCount;
         AppliedState state = getApplied();
-        channel.reset(new Checkpoint(state.tick(), state.catalog()), state.seqNo());
+        channel.resetLog(new Checkpoint(state.tick(), state.catalog()), state.seqNo());
         receipts.restartAfter(state.seqNo());
         timeline.restartAfter(process.getNanoTime(), state.seqNo());
     }

@@ -43,12 +43,12 @@ final class SimulatedNode {
                 cluster.getSimulation(), () -> disks.homeLog.getAppendedBytes() + disks.relayLog.getAppendedBytes());
     }
 
-    /** Its unit is a record that a replica applies. */
+    /** The unit of the CPU throughput is a record that a replica applies. */
     Throughput getCpu() {
         return cpu;
     }
 
-    /** Its unit is a byte that is appended to a channel log. */
+    /** The unit of the disk throughput is a byte that is appended to a channel log. */
     Throughput getDisk() {
         return disk;
     }

@@ -86,7 +86,7 @@ final class LinkDirection {
                 cut = false;
                 List<Pipe> pipes = List.copyOf(stalledPipes);
                 stalledPipes.clear();
-                pipes.forEach(Pipe::advance);
+                pipes.forEach(Pipe::advanceTransfer);
             }
         }
     }

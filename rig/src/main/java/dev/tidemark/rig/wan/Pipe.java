@@ -51,7 +51,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
             }
         });
         target.closeFuture().addListener(_ -> pipe.discardChunks());
-        pipe.advance();
+        pipe.advanceTransfer();
     }
 
     @Override
@@ -67,7 +67,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
         // Chunks arrive in order, so a loss also holds back those behind it.
         long repairNanos = direction.sampleRepairNanos(bytes.readableBytes(), lastDepartureNanos - nowNanos);
         chunks.add(new Chunk(bytes, lastDepartureNanos + direction.getDelayNanos() + repairNanos));
-        advance();
+        advanceTransfer();
     }
 
     @Override
@@ -76,7 +76,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
     }
 
     /** Delivers the chunks that are due, and schedules the next call. */
-    void advance() {
+    void advanceTransfer() {
         long nowNanos = System.nanoTime();
         if (direction.isCut() && target.isOpen()) {
             direction.addStalledPipe(this);
@@ -119,7 +119,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
             timerPending = true;
             Runnable task = () -> {
                 timerPending = false;
-                advance();
+                advanceTransfer();
             };
             direction.getLoop().schedule(task, Math.max(delayNanos, TIMER_SLACK_NANOS), TimeUnit.NANOSECONDS);
         }
@@ -132,7 +132,7 @@ final class Pipe extends ChannelInboundHandlerAdapter {
             discardChunks();
         }
         chunks.add(new Chunk(Unpooled.EMPTY_BUFFER, System.nanoTime() + direction.getDelayNanos()));
-        advance();
+        advanceTransfer();
     }
 
     private void discardChunks() {

@@ -81,7 +81,7 @@ public final class WanEmulator implements AutoCloseable {
         }
         for (WanSpec.Route route : spec.routes()) {
             if (!routes.contains(route)) {
-                ChannelFuture bound = listen(route).awaitUninterruptibly();
+                ChannelFuture bound = bindRoute(route).awaitUninterruptibly();
                 if (!bound.isSuccess()) {
                     throw new BindException("cannot listen on port " + route.listenPort() + ": " + bound.cause());
                 }
@@ -96,7 +96,7 @@ public final class WanEmulator implements AutoCloseable {
         controlSocket.close();
     }
 
-    private ChannelFuture listen(WanSpec.Route route) {
+    private ChannelFuture bindRoute(WanSpec.Route route) {
         LinkDirection forward = getDirection(route.sourceRegion(), route.targetRegion());
         LinkDirection reverse = getDirection(route.targetRegion(), route.sourceRegion());
         // The TCP handshake of a real link takes one round trip before the first byte can be sent.

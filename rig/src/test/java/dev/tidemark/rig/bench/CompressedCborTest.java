@@ -14,15 +14,15 @@ class CompressedCborTest {
     void returnsTheEncodedValueOrNamesTheOrigin(
             @ForAll @Size(max = 20) long[] value, @ForAll @IntRange(max = 999) int offset, @ForAll boolean truncated)
             throws IOException {
-        byte[] bytes = CompressedCbor.encode(value);
-        assertThat(CompressedCbor.decode(bytes, long[].class, "state.bin")).isEqualTo(value);
+        byte[] bytes = CompressedCbor.encodeValue(value);
+        assertThat(CompressedCbor.decodeValue(bytes, long[].class, "state.bin")).isEqualTo(value);
 
         byte[] damaged = truncated ? Arrays.copyOf(bytes, offset % bytes.length) : bytes;
         if (!truncated) {
             damaged[offset % bytes.length] ^= 1;
         }
         try {
-            assertThat(CompressedCbor.decode(damaged, long[].class, "state.bin"))
+            assertThat(CompressedCbor.decodeValue(damaged, long[].class, "state.bin"))
                     .isEqualTo(value);
         } catch (IOException e) {
             assertThat(e).hasMessageStartingWith("state.bin");

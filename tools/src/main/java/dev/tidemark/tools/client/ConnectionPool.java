@@ -100,7 +100,7 @@ final class ConnectionPool {
         try {
             loop.execute(() -> startExchange(exchange, deadlineNanos));
         } catch (RejectedExecutionException e) {
-            exchange.fail("the client is closed");
+            exchange.failRequest("the client is closed");
         }
     }
 
@@ -113,10 +113,12 @@ final class ConnectionPool {
 
     private void startExchange(Exchange exchange, long deadlineNanos) {
         if (closed || queuedExchanges.size() >= MAX_QUEUED_REQUESTS) {
-            exchange.fail(closed ? "the client is closed" : MAX_QUEUED_REQUESTS + " requests are already queued");
+            exchange.failRequest(
+                    closed ? "the client is closed" : MAX_QUEUED_REQUESTS + " requests are already queued");
             return;
         }
-        exchange.timer = loop.schedule(exchange::expire, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        exchange.timer =
+                loop.schedule(exchange::expireRequest, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         // A gateway soon closes a connection that has carried no request, which could race with its first one.
         Connection oldest = idleConnections.peekFirst();
         Connection connection =
@@ -196,14 +198,14 @@ final class ConnectionPool {
                 failQueuedExchanges(result.isSuccess() ? "connection closed" : describeCause(result.cause()));
             }
         } else {
-            connection.release();
+            connection.releaseConnection();
             channel.closeFuture().addListener(ignored -> connection.handleClose());
         }
         connectIfNeeded();
     }
 
     private void failQueuedExchanges(String reason) {
-        List.copyOf(queuedExchanges).forEach(exchange -> exchange.fail(reason));
+        List.copyOf(queuedExchanges).forEach(exchange -> exchange.failRequest(reason));
         queuedExchanges.clear();
     }
 
@@ -241,15 +243,15 @@ final class ConnectionPool {
          * The connection gets the whole timeout from the send. In a backlog every request expires just after its send,
          * so closing then would leave no connection to drain the backlog.
          */
-        void expire() {
+        void expireRequest() {
             String reason = "timeout after " + request.timeout().toMillis() + " ms";
             if (connection != null) {
                 Connection sender = connection;
-                fail(reason);
+                failRequest(reason);
                 long delayNanos = sentNanos + request.timeout().toNanos() - System.nanoTime();
-                timer = loop.schedule(() -> sender.abort(reason), delayNanos, TimeUnit.NANOSECONDS);
+                timer = loop.schedule(() -> sender.abortConnection(reason), delayNanos, TimeUnit.NANOSECONDS);
             } else if (queuedExchanges.remove(this)) {
-                fail(reason);
+                failRequest(reason);
             }
         }
 
@@ -259,7 +261,7 @@ final class ConnectionPool {
             }
         }
 
-        void fail(String reason) {
+        void failRequest(String reason) {
             cancelTimer();
             if (!failed) {
                 failed = true;
@@ -303,7 +305,7 @@ final class ConnectionPool {
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) {
             Exchange exchange = current;
             if (exchange == null || message.decoderResult().isFailure()) {
-                abort("malformed or truncated HTTP response");
+                abortConnection("malformed or truncated HTTP response");
                 return;
             }
             current = null;
@@ -317,7 +319,7 @@ final class ConnectionPool {
                     exchange.sentNanos,
                     System.nanoTime());
             if (HttpUtil.isKeepAlive(message) && channel.isActive()) {
-                release();
+                releaseConnection();
             } else {
                 channel.close();
             }
@@ -326,7 +328,7 @@ final class ConnectionPool {
             }
         }
 
-        void release() {
+        void releaseConnection() {
             if (!queuedExchanges.isEmpty()) {
                 writeRequest(queuedExchanges.removeFirst());
             } else if (used) {
@@ -338,22 +340,22 @@ final class ConnectionPool {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            abort(describeCause(cause));
+            abortConnection(describeCause(cause));
         }
 
-        void abort(String reason) {
+        void abortConnection(String reason) {
             Exchange exchange = current;
             current = null;
             idleConnections.remove(this);
             channel.close();
             if (exchange != null) {
-                exchange.fail(reason);
+                exchange.failRequest(reason);
             }
         }
 
         void handleClose() {
             connectionCount--;
-            abort("connection closed");
+            abortConnection("connection closed");
             connectIfNeeded();
         }
     }

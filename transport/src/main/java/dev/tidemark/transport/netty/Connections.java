@@ -95,7 +95,7 @@ final class Connections {
         wanHeartbeatTimeout = settings.get(TransportSettings.WAN_HEARTBEAT_TIMEOUT);
     }
 
-    void listen(InetSocketAddress address) {
+    void bindListener(InetSocketAddress address) {
         ChannelFuture bound = new ServerBootstrap()
                 .group(threads.control())
                 .channel(Sockets.getServerChannelType())

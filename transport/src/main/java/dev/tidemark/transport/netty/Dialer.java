@@ -62,7 +62,7 @@ final class Dialer {
     @Nullable
     Connection acquireConnection() {
         if (!started) {
-            dial();
+            startAttempt();
         }
         return connection;
     }
@@ -70,7 +70,7 @@ final class Dialer {
     /** Ends the backoff, because the peer is known to be up. */
     void redialNow() {
         if (started) {
-            dial();
+            startAttempt();
         }
     }
 
@@ -95,7 +95,7 @@ final class Dialer {
         });
     }
 
-    private synchronized void dial() {
+    private synchronized void startAttempt() {
         if (connection != null || loop.isShuttingDown()) {
             return;
         }
@@ -105,13 +105,14 @@ final class Dialer {
         // A name lookup can block for seconds, which would stop the heartbeats of other connections.
         Thread.startVirtualThread(() -> {
             Optional<InetSocketAddress> address = addressResolver.get().filter(resolved -> !resolved.isUnresolved());
-            if (!executeOnLoop(() -> address.ifPresentOrElse(to -> connect(attempt, to), () -> endAttempt(attempt)))) {
+            if (!executeOnLoop(
+                    () -> address.ifPresentOrElse(to -> connectSocket(attempt, to), () -> endAttempt(attempt)))) {
                 attempt.discardQueue();
             }
         });
     }
 
-    private void connect(Connection attempt, InetSocketAddress address) {
+    private void connectSocket(Connection attempt, InetSocketAddress address) {
         long startNanos = System.nanoTime();
         ChannelFuture connected = new Bootstrap()
                 .group(loop)
@@ -196,7 +197,7 @@ final class Dialer {
             redialTimer.cancel(false);
         }
         if (!loop.isShuttingDown()) {
-            redialTimer = loop.schedule(this::dial, backoffMillis, TimeUnit.MILLISECONDS);
+            redialTimer = loop.schedule(this::startAttempt, backoffMillis, TimeUnit.MILLISECONDS);
             backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
         }
     }

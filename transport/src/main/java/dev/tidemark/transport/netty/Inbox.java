@@ -60,12 +60,12 @@ final class Inbox {
     }
 
     <M> void registerMessageHandler(Class<M> type, Executor executor, BiConsumer<Address, M> handler) {
-        register(type, executor, (sender, payload, _) -> handler.accept(sender, type.cast(payload)));
+        registerInvoker(type, executor, (sender, payload, _) -> handler.accept(sender, type.cast(payload)));
     }
 
     <R, Q> void registerRequestHandler(
             Class<Q> type, Executor executor, BiFunction<Address, Q, CompletableFuture<R>> handler) {
-        register(type, executor, (sender, payload, responder) -> {
+        registerInvoker(type, executor, (sender, payload, responder) -> {
             CompletableFuture<R> result;
             try {
                 result = handler.apply(sender, type.cast(payload));
@@ -112,7 +112,7 @@ final class Inbox {
         }
     }
 
-    private void register(Class<?> type, Executor executor, Invoker invoker) {
+    private void registerInvoker(Class<?> type, Executor executor, Invoker invoker) {
         Handler handler = new Handler(Json.BINARY_MAPPER.readerFor(type), executor, invoker);
         if (handlers.putIfAbsent(type.getSimpleName(), handler) != null) {
             throw new IllegalStateException(description + " already has a handler for " + type.getSimpleName());

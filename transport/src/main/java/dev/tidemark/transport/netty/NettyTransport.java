@@ -84,7 +84,7 @@ public final class NettyTransport implements AutoCloseable {
         NettyTransport transport = new NettyTransport(identity, membership, settings, metrics);
         try {
             NodeSpec node = identity.node();
-            transport.connections.listen(new InetSocketAddress(node.resolveBindHost(settings), node.port()));
+            transport.connections.bindListener(new InetSocketAddress(node.resolveBindHost(settings), node.port()));
         } catch (RuntimeException e) {
             transport.close();
             throw e;
@@ -186,9 +186,9 @@ public final class NettyTransport implements AutoCloseable {
         }
         try {
             switch (frame.kind()) {
-                case RESPONSE -> call.complete(Json.BINARY_MAPPER.readValue(frame.body(), call.getResponseType()));
+                case RESPONSE -> call.completeCall(Json.BINARY_MAPPER.readValue(frame.body(), call.getResponseType()));
                 case FAILURE ->
-                    call.fail(Json.BINARY_MAPPER
+                    call.failCall(Json.BINARY_MAPPER
                             .readValue(frame.body(), ApiError.class)
                             .toException());
                 default -> call.onDiscarded(new String(frame.body(), UTF_8));
@@ -196,7 +196,7 @@ public final class NettyTransport implements AutoCloseable {
         } catch (JacksonException e) {
             String reason = "cannot decode a " + call.getResponseType().getSimpleName();
             LOGGER.error(reason, e);
-            call.fail(new ApiException(500, "internal_server_error", reason));
+            call.failCall(new ApiException(500, "internal_server_error", reason));
         }
     }
 
@@ -265,7 +265,7 @@ public final class NettyTransport implements AutoCloseable {
 
         @Override
         public void fail(ApiException failure) {
-            call.fail(failure);
+            call.failCall(failure);
         }
 
         @Override
@@ -311,7 +311,7 @@ public final class NettyTransport implements AutoCloseable {
                 try {
                     transmitFrame(createFrame(Kind.REQUEST, call.getId(), destination, request), lane, call);
                 } catch (ApiException tooLarge) {
-                    call.fail(tooLarge);
+                    call.failCall(tooLarge);
                 }
             } else if (call.tryHandOver()) {
                 getInbox(destination.role()).deliverObject(address, request, lane, new LocalResponder(call));

@@ -40,12 +40,12 @@ final class PendingCalls implements AutoCloseable {
         calls.put(call.id, call);
         try {
             call.expiry = timer.newTimeout(
-                    _ -> call.abandon(
+                    _ -> call.abortCall(
                             "no response from node [" + destinationNode + "] in " + timeout.toMillis() + " ms"),
                     timeout.toNanos(),
                     TimeUnit.NANOSECONDS);
         } catch (IllegalStateException stopped) {
-            call.abandon("the transport is closed");
+            call.abortCall("the transport is closed");
         }
         return call;
     }
@@ -62,7 +62,7 @@ final class PendingCalls implements AutoCloseable {
     void failCalls(Connection connection) {
         for (Call<?> call : calls.values()) {
             if (call.wasWrittenTo(connection)) {
-                call.abandon("lost the connection to node [" + connection.getPeerName() + "]");
+                call.abortCall("lost the connection to node [" + connection.getPeerName() + "]");
             }
         }
     }
@@ -70,7 +70,7 @@ final class PendingCalls implements AutoCloseable {
     @Override
     public void close() {
         timer.stop();
-        calls.values().forEach(call -> call.abandon("the transport is closed"));
+        calls.values().forEach(call -> call.abortCall("the transport is closed"));
     }
 
     /** One call. Its request is either handed over or abandoned first, which decides {@code possiblyDelivered}. */
@@ -114,22 +114,22 @@ final class PendingCalls implements AutoCloseable {
 
         @Override
         public void onDiscarded(String reason) {
-            fail(new CallException(reason, false));
+            failCall(new CallException(reason, false));
         }
 
         /** Completes the future on the calling thread. */
-        void complete(Object response) {
-            unregister();
+        void completeCall(Object response) {
+            unregisterCall();
             future.complete(responseType.cast(response));
         }
 
         void completeOnIoThread(Object response) {
-            executeOnIoThread(() -> complete(response));
+            executeOnIoThread(() -> completeCall(response));
         }
 
         /** Fails the future on an I/O thread, so that a caller that retries at once does not recurse. */
-        void fail(RuntimeException failure) {
-            unregister();
+        void failCall(RuntimeException failure) {
+            unregisterCall();
             executeOnIoThread(() -> future.completeExceptionally(failure));
         }
 
@@ -137,16 +137,16 @@ final class PendingCalls implements AutoCloseable {
             return target.equals(connection);
         }
 
-        private void abandon(String reason) {
+        private void abortCall(String reason) {
             boolean possiblyDelivered;
             synchronized (this) {
                 abandoned = true;
                 possiblyDelivered = handedOver;
             }
-            fail(new CallException(reason, possiblyDelivered));
+            failCall(new CallException(reason, possiblyDelivered));
         }
 
-        private void unregister() {
+        private void unregisterCall() {
             calls.remove(id);
             Timeout current = expiry;
             if (current != null) {

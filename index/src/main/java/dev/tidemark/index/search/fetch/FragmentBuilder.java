@@ -47,7 +47,7 @@ final class FragmentBuilder {
 
     private @Nullable FieldOffsetStrategy matchFinder;
 
-    /** That of the running call. */
+    /** The deadline check of the running call. */
     private Runnable deadlineCheck = () -> {};
 
     /** Bounds the time and the output of one hit's highlighting. */
