@@ -83,3 +83,9 @@ load. It shared six cores with its two peers, on a machine with a load of 110. S
 | And 32 requests in flight, not 8 | 3.2, 2.7, 3.1 | 9.4, 8.8, 9.6 | 11.9, 11.5, 12.7 | 8.6, 8.0, 9.2 |
 
 Those cores were then saturated: 13 CPU seconds of encoding, 13 of JIT compilation, 8 in the writer, and about 10 in Ratis and gRPC.
+
+On the same six cores, with the gateway and the load, at 10,000 writes/s: the follower was away for 30 s, and the leader was killed as soon as it could vote.
+Alternately, writes stopped for 6.7, 5.8 and 6.8 s before these changes, and for 6.2, 4.2 and 5.8 s after; a later run at a load of 130 took 8.9 s. In that run the copy began 0.9 s after the kill
+and took 7 s, and the new leader started its term 0.1 s later. So that gap is the copy, and it is bound by CPU here. **The gain of the larger window is not established.**
+
+Not built: verifying the log while Ratis builds its server, for about 0.7 s. A failed verification would then have to release a server that was never started.
