@@ -55,7 +55,8 @@ record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, E
         }
         byte[] body =
                 Json.MAPPER.writeValueAsBytes(Json.MAPPER.createObjectNode().set("mappings", mappings));
-        return home.callOnce(request, new BeginRebuildRequest(index.name(), body))
+        long beginSeqNo = index.getTargetGeneration().beginSeqNo();
+        return home.callOnce(request, new BeginRebuildRequest(index.name(), body, beginSeqNo))
                 .thenApply(begun -> begun.catalog().getIndex(index.name()));
     }
 

@@ -3,6 +3,7 @@ package dev.tidemark.home.leader;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.home.api.BeginRebuildRequest;
@@ -69,7 +70,8 @@ final class CatalogService {
     CompletableFuture<CatalogResponse> beginRebuild(BeginRebuildRequest request) {
         record Definition(RebuildOptions options, Layout layout) {}
         String name = request.indexName();
-        return readCatalog(catalog -> getTargetLayout(catalog, name))
+        return readCatalog(
+                        catalog -> catalog.getIndex(name).getTargetGeneration().layout())
                 .thenCompose(previous -> parseOnWorker(() -> {
                             ObjectNode body = IndexDefinitions.parseBody(request.body());
                             RebuildOptions options = RebuildOptions.extractOptions(body);
@@ -78,7 +80,10 @@ final class CatalogService {
                             return new Definition(options, layout);
                         })
                         .thenCompose(definition -> changeCatalog(editor -> {
-                            if (!getTargetLayout(editor.catalog(), name).equals(previous)) {
+                            Generation target = editor.catalog().getIndex(name).getTargetGeneration();
+                            if (!target.layout().equals(previous)
+                                    || (request.expectedBeginSeqNo() != 0
+                                            && request.expectedBeginSeqNo() != target.beginSeqNo())) {
                                 throw new ApiException(
                                         409, "rebuild_conflict_exception", "index [" + name + "] changed concurrently");
                             }
@@ -138,10 +143,6 @@ final class CatalogService {
     /** Parsing builds analyzers, which would stall the serial step. The result completes on the event loop. */
     private <T> CompletableFuture<T> parseOnWorker(Supplier<T> parser) {
         return CompletableFuture.supplyAsync(parser, term.workers()).whenCompleteAsync((_, _) -> {}, term.loop());
-    }
-
-    private static Layout getTargetLayout(Catalog catalog, String indexName) {
-        return catalog.getIndex(indexName).getTargetGeneration().layout();
     }
 
     /** A catalog that exhausts a node's memory would do so again after every restart. */

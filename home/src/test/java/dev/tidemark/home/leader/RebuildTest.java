@@ -51,6 +51,16 @@ class RebuildTest {
     }
 
     @Test
+    void refusesALayoutThatWasDerivedFromAnEarlierGeneration() {
+        long firstBeginSeqNo = getIndex().getTargetGeneration().beginSeqNo();
+        home.call(new BeginRebuildRequest(INDEX_NAME, encodeJson("{}"), firstBeginSeqNo));
+        List.of("us", "eu", "us", "eu").forEach(this::reportReady);
+
+        assertFailure(new BeginRebuildRequest(INDEX_NAME, encodeJson("{}"), firstBeginSeqNo), 409);
+        assertThat(beginRebuild("{}").number()).isEqualTo(3);
+    }
+
+    @Test
     void refusesAGenerationThatExceedsTheReplicaLimitOfANode() {
         home.createIndex("large", "{'settings':{'number_of_shards':900,'number_of_replicas':2}}");
         byte[] body = SimulatedHome.encodeJson("{'settings':{'number_of_shards':200}}");
