@@ -1,6 +1,7 @@
 # An independent review of the design
 
-2027-01-06. **Outcome:** three reviews and their fixes. The lists under "Left" are as of that date.
+2027-01-08. **Outcome:** four reviews and their fixes. The build now checks the package dependencies, and a node runs without the test
+equipment. The [fourth](#a-fourth-pass-layout-names-and-the-work-since-d27396d) is current; the other lists under "Left" are as of 2027-01-06.
 [resource-budgets.md](resource-budgets.md) has since bounded the file mappings, [aggregations.md](aggregations.md) a gateway's
 responses, and [flow-control.md](flow-control.md) a bulk load beside a stalled region.
 
@@ -161,3 +162,47 @@ not `createTempOutput`. It was not seen on a cluster.
 - Closing a Raft server and resetting its connections read private fields of Ratis and gRPC. Their tests must pass
   after any upgrade of either.
 - `ReplicaManager`, `RatisMember`, `ReadPointService` and `Proposer` have grown to 360 to 385 lines.
+
+## A fourth pass: layout, names and the work since `d27396d`
+
+2027-01-08. Another model that wrote none of the code followed a write from `WriteRoutes` to `HomeStateMachine` and from
+`ShardApplier` to a held tick, and a search from `ReadRoutes` to `HitSearch` and the two result caches. Not read: Raft, the store, the
+channel's streams, the read point, the matchers and the Lucene storage.
+
+### Bugs
+
+| finding | consequence | fix and test |
+| --- | --- | --- |
+| Each page of a scroll took a new `now`, which also seeds `random_score`. | With date math, a decay or an unseeded random score, a scroll repeated and skipped documents. | The id carries the first page's time. `ScrollTest` failed before. |
+| `PUT _mapping` read the mappings and sent them back without a condition. | If a rebuild completed in between, the update could revert its `dynamic` or its templates, or delete its retained generation. The first guess, that it could drop fields, was wrong: the leader refuses that. | The request names the generation that it read, and gets 409. `RebuildTest` failed before; no test races two gateways. |
+
+### Layout
+
+| before | now | rejected |
+| --- | --- | --- |
+| The client, the loader and the set-up were in `rig`. | The module `tools` | Putting them in `cli`: `rig` needs the client too, and `cli` depends on `rig`. |
+| The command line named the rig's commands, so picocli loaded them in every node. | They are services of `rig`, a run-time dependency. `PackageIT` runs a cluster without that jar. | A second main class for `node`, which would leave `load` and `status` dependent on `rig`. |
+| The simulated clock, network and disk were in `transport`'s jar. | The module `simulator` | A test jar, which the build of `bin/tidemark` skips although `simulate` needs it. |
+| Packages formed cycles in four modules. Most went through a module's root package, which had both the role that uses every package and the settings that every package uses. | No cycle. `PackageDependencyTest` checks it with ArchUnit. | |
+
+### Repeated and dead code
+
+A search for six or more similar lines gave 185 pairs with a side in the new code. Nearly all are constructors, option declarations and the
+overrides that Lucene's classes demand. The 13 identical ones are signatures, one-line overrides and test set-up. The error envelope, which that
+search cannot see, is now built once.
+
+Counting identifiers found one unused method. Counting accesses in the class files found two more, whose names other classes share.
+Every setting is read. No file has 500 lines and no method 70, after two splits in the tests. About 100 names were replaced, most of them
+metaphors or verbs without a noun.
+
+### Left
+
+- `now` advances between the searches of a point in time and between the pages of a `_delete_by_query`.
+- A search of a point in time bypasses the gateway's limit on calls to an overloaded node. The node still sheds it.
+- The two result caches decide separately whether a search depends on the time, one from its JSON and one from the parser. A new
+  query that reads the clock must tell both.
+- `StreamHeartbeat.headSeqNo` is sent and never read. It stays because the released schema has it.
+- `gateway` depends on `index.search`, because it parses a search and reduces its aggregations.
+- Some names that many callers use still lack a noun, such as `SegmentLog.append` and `RestTarget.execute`. `Frame`, `History`,
+  `RestRequest` and about ten more each name unrelated classes in different modules.
+- The harnesses in this directory import the packages of their entries' dates.
