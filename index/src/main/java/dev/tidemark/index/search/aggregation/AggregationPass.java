@@ -36,6 +36,9 @@ public final class AggregationPass {
     private final AggregationCache cache;
     private final AggregatorTree totals;
 
+/** Null unless the only aggregation is a plain date histogram. */
+ private final @Nullable DateRuns dateRuns;
+
     /** Null if the cache is not used. */
     private final AggregationCache.@Nullable Search search;
 
@@ -54,6 +57,7 @@ public final class AggregationPass {
         this.cache = cache;
         keySources = new KeySources(context);
         totals = new AggregatorTree(aggregations, keySources, budget);
+ dateRuns = aggregations.size() == 1 && aggregations.getFirst() instanceof DateHistogramAggregation histogram ? histogram.createRuns() : null;
         String aggregationsJson = aggregations.stream()
                 .map(aggregation -> aggregation.source)
                 .toList()
@@ -102,11 +106,9 @@ public final class AggregationPass {
     }
 
     private boolean tryCountRuns(CachedSegment segment) throws IOException {
-        if (aggregations.size() != 1 || !(aggregations.getFirst() instanceof DateHistogramAggregation histogram)) {
-            return false;
-        }
-        DocRange range = histogram.children.isEmpty() ? keySources.context.findInterval(query, segment) : null;
-        SegmentResult result = range == null ? null : histogram.countRange(range);
+        if (dateRuns == null) { return false; }
+        DocRange range = keySources.context.findInterval(query, segment);
+        SegmentResult result = range == null ? null : dateRuns.countLiveDocuments(range);
         if (result != null) {
             totals.addResults(
                     List.of(result),

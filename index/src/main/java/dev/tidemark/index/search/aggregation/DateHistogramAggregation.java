@@ -87,12 +87,9 @@ final class DateHistogramAggregation extends BucketAggregation {
         return segment -> openSegment(segment, cache);
     }
 
-    /** Returns null unless the buckets of {@code range} can be counted without reading each date. */
-    @Nullable
-    SegmentResult countRange(DocRange range) throws IOException {
-        HeapColumn column =
-                hasHardBounds() ? null : input.openReader(range.segment()).getColumn();
-        return column == null ? null : DateRuns.countLiveDocuments(range, column, rounding);
+    /** Returns null if the buckets need more than a count of each run of dates. */
+    @Nullable DateRuns createRuns() {
+        return children.isEmpty() && !hasHardBounds() ? new DateRuns(input, rounding) : null;
     }
 
     private boolean hasHardBounds() {
