@@ -35,6 +35,7 @@ public final class NodeHarness implements ToIntFunction<byte[]> {
     final AggregationCache aggregationCache = new AggregationCache(0);
     final List<ShardView> views = new ArrayList<>();
     int callCount;
+    long lastExpiryNanos = System.nanoTime();
 
     record View(ShardId getShard, Layout getLayout, IndexSearcher getSearcher, CachedShard[] cached) implements ShardView {
         public CachedShard getCachedShard(Supplier<CachedShard> factory) {
@@ -75,6 +76,10 @@ public final class NodeHarness implements ToIntFunction<byte[]> {
     public int applyAsInt(byte[] body) {
         if (callCount++ % CALLS_PER_TICK == 0) {
             views.forEach(view -> ((View) view).cached[0] = null);
+        }
+        if (System.nanoTime() - lastExpiryNanos >= 10_000_000) {
+            ShardBuilder.NODES.forEach(LuceneNodeStorage::expireVerifiedBlocks);
+            lastExpiryNanos = System.nanoTime();
         }
         ShardSearchRequest request = new ShardSearchRequest(0, 0, "listings", List.of(), body, 0, false);
         try (FetchBudget budget = new FetchBudget(LIMITS, new Semaphore(1))) {

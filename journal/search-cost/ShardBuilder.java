@@ -24,6 +24,7 @@ public final class ShardBuilder {
     static final ListingGenerator LISTINGS = new ListingGenerator(7, FIRST_CREATED_ID);
     static final int DESCRIPTION_LENGTH = Integer.getInteger("descriptionLength", Integer.MAX_VALUE);
     static final int MAX_SHARD_COUNT = 32;
+    static final List<LuceneNodeStorage> NODES = new ArrayList<>();
     static final int BATCH_SIZE = 250;
 
     static Layout createLayout(int shardCount) {
@@ -34,6 +35,7 @@ public final class ShardBuilder {
     static ShardStorage openStorage(Path directory, int shardNumber) throws Exception {
         LuceneNodeStorage node = new LuceneNodeStorage(directory.resolve("" + shardNumber), IndexMetrics.registerMeters(new SimpleMeterRegistry()));
         node.listShards();
+        NODES.add(node);
         return node.openShard(new ShardId(1, 1, shardNumber), createLayout(1), Throwable::printStackTrace);
     }
 

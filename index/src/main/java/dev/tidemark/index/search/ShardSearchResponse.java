@@ -4,7 +4,7 @@ import dev.tidemark.index.search.aggregation.PartialAggregate;
 import java.util.List;
 
 /**
- * One node's part of a search.
+ * One node's part of a search. Several searches can receive the same instance, so none may modify its arrays.
  *
  * @param hitCountExact false if {@code hitCount} is a lower bound
  * @param maxScore NaN if there is none

@@ -36,8 +36,8 @@ public final class AggregationPass {
     private final AggregationCache cache;
     private final AggregatorTree totals;
 
-/** Null unless the only aggregation is a plain date histogram. */
- private final @Nullable DateRuns dateRuns;
+    /** Null unless the only aggregation is a plain date histogram. */
+    private final @Nullable DateRuns dateRuns;
 
     /** Null if the cache is not used. */
     private final AggregationCache.@Nullable Search search;
@@ -57,7 +57,9 @@ public final class AggregationPass {
         this.cache = cache;
         keySources = new KeySources(context);
         totals = new AggregatorTree(aggregations, keySources, budget);
- dateRuns = aggregations.size() == 1 && aggregations.getFirst() instanceof DateHistogramAggregation histogram ? histogram.createRuns() : null;
+        dateRuns = aggregations.size() == 1 && aggregations.getFirst() instanceof DateHistogramAggregation histogram
+                ? histogram.createRuns()
+                : null;
         String aggregationsJson = aggregations.stream()
                 .map(aggregation -> aggregation.source)
                 .toList()
@@ -106,7 +108,9 @@ public final class AggregationPass {
     }
 
     private boolean tryCountRuns(CachedSegment segment) throws IOException {
-        if (dateRuns == null) { return false; }
+        if (dateRuns == null) {
+            return false;
+        }
         DocRange range = keySources.context.findInterval(query, segment);
         SegmentResult result = range == null ? null : dateRuns.countLiveDocuments(range);
         if (result != null) {

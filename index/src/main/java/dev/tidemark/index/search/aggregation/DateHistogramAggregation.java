@@ -3,7 +3,6 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
-import dev.tidemark.index.search.execution.DocRange;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -88,7 +87,8 @@ final class DateHistogramAggregation extends BucketAggregation {
     }
 
     /** Returns null if the buckets need more than a count of each run of dates. */
-    @Nullable DateRuns createRuns() {
+    @Nullable
+    DateRuns createRuns() {
         return children.isEmpty() && !hasHardBounds() ? new DateRuns(input, rounding) : null;
     }
 

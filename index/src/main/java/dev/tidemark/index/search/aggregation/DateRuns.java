@@ -1,15 +1,12 @@
 package dev.tidemark.index.search.aggregation;
 
-import java.io.IOException;
-import java.util.Map;
 import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.execution.DocRange;
-import java.time.Duration;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
-import java.util.Objects;
-import java.util.stream.LongStream;
 import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +20,7 @@ final class DateRuns {
     private static final int MIN_MEAN_RUN_LENGTH = 32;
 
     private final NumericValues input;
- private final DateRounding rounding;
+    private final DateRounding rounding;
 
     /** The runs that earlier segments have had, by their exclusive end in milliseconds. */
     private final TreeMap<Long, Run> runsByEnd = new TreeMap<>();
@@ -31,25 +28,31 @@ final class DateRuns {
     private record Run(long firstMillis, long endMillis, long key) {}
 
     DateRuns(NumericValues input, DateRounding rounding) {
- this.input = input;
+        this.input = input;
         this.rounding = rounding;
     }
 
     /** Returns null unless {@code range} has long runs. A key can occur several times in the result. */
-    @Nullable SegmentResult countLiveDocuments(DocRange range) throws IOException {
- HeapColumn column = input.openReader(range.segment()).getColumn();
- if (column == null || !column.isMonotonic()) { return null; }
+    @Nullable
+    SegmentResult countLiveDocuments(DocRange range) throws IOException {
+        HeapColumn column = input.openReader(range.segment()).getColumn();
+        if (column == null || !column.isMonotonic()) {
+            return null;
+        }
         int docCount = range.end() - range.start();
         long first = column.readValue(range.start(), 0);
         long last = column.readValue(range.end() - 1, 0);
         double runCount = Math.abs((double) last - first) / rounding.intervalMillis() + 1;
         // A deleted document's date must cause no error.
-        if (!DateRounding.canRound(first) || !DateRounding.canRound(last) || docCount < MIN_MEAN_RUN_LENGTH * runCount) {
+        if (!DateRounding.canRound(first)
+                || !DateRounding.canRound(last)
+                || docCount < MIN_MEAN_RUN_LENGTH * runCount) {
             return null;
         }
         // A rank is a document's position in the range by ascending date.
         boolean rising = first < last;
-        IntToLongFunction datesByRank = rank -> column.readValue(rising ? range.start() + rank : range.end() - 1 - rank, 0);
+        IntToLongFunction datesByRank =
+                rank -> column.readValue(rising ? range.start() + rank : range.end() - 1 - rank, 0);
         long[] liveWords = range.segment().getLiveWords();
         FixedBitSet liveDocs = liveWords == null
                 ? null
@@ -61,13 +64,18 @@ final class DateRuns {
             length = findEndRank(datesByRank, rank, length, docCount, run.endMillis()) - rank;
             int start = rising ? range.start() + rank : range.end() - rank - length;
             int count = liveDocs == null ? length : liveDocs.cardinality(start, start + length);
- if (count > 0) { keys.add(run.key()); counts.add(count); }
+            if (count > 0) {
+                keys.add(run.key());
+                counts.add(count);
+            }
         }
         return new SegmentResult(
                 null,
                 new CompactLongs(keys.buffer, keys.size()),
                 new CompactLongs(counts.buffer, counts.size()),
-                new double[0], List.of()); }
+                new double[0],
+                List.of());
+    }
 
     private Run findRun(long millis) {
         Map.Entry<Long, Run> next = runsByEnd.higherEntry(millis);
@@ -80,7 +88,8 @@ final class DateRuns {
     }
 
     /** Returns the first rank after {@code firstRank} whose date is at least {@code endMillis}, or {@code docCount}. */
-    private static int findEndRank(IntToLongFunction datesByRank, int firstRank, int expectedLength, int docCount, long endMillis) {
+    private static int findEndRank(
+            IntToLongFunction datesByRank, int firstRank, int expectedLength, int docCount, long endMillis) {
         int low = firstRank + 1;
         int high = (int) Math.min(docCount, (long) low + expectedLength);
         while (high < docCount && datesByRank.applyAsLong(high) < endMillis) {

@@ -12,7 +12,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /**
- * Allocates memory that Linux may back with transparent huge pages. See journal/batch-executor.md. An arena's own memory cannot have them, because it is written before they can be requested.
+ * Allocates memory that Linux may back with transparent huge pages. They save about 5% of a search; see
+ * journal/search-cost.md. An arena's own memory cannot have them, because it is written before they can be requested.
  */
 final class HugePages {
     private static final long PAGE_BYTES = 2 << 20;
