@@ -175,6 +175,10 @@ channel's streams, the read point, the matchers and the Lucene storage.
 | --- | --- | --- |
 | Each page of a scroll took a new `now`, which also seeds `random_score`. | With date math, a decay or an unseeded random score, a scroll repeated and skipped documents. | The id carries the first page's time. `ScrollTest` failed before. |
 | `PUT _mapping` read the mappings and sent them back without a condition. | If a rebuild completed in between, the update could revert its `dynamic` or its templates, or delete its retained generation. The first guess, that it could drop fields, was wrong: the leader refuses that. | The request names the generation that it read, and gets 409. `RebuildTest` failed before; no test races two gateways. |
+| Two commands looked up an alias in a response that names the index. | `load` converted no value, so the price `1.234` of a German file lost its thousands. `rebuild --rollback REGION` waited for ever. | They use the response's name. Both cases of `CommandAliasTest` failed before. |
+| The mapping's `_source` patterns also applied to the searches of `export`. | After a restore, loading the export replaced documents with partial ones. | `export` reads the stored source. |
+
+Each lies between two features that were built and tested separately.
 
 ### Layout
 

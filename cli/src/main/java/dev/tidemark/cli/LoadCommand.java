@@ -107,7 +107,8 @@ final class LoadCommand implements Callable<Integer> {
     }
 
     private JsonNode getExistingMappings(RestResponse response) throws IOException {
-        JsonNode mappings = response.requireJson().path(indexName).path("mappings");
+        // The only key is the name of the index, for which indexName may be an alias.
+        JsonNode mappings = response.requireJson().iterator().next().required("mappings");
         if (mappingsFile != null || shardCount != null || inputOptions.hasFieldTypes()) {
             throw new IllegalArgumentException("index [" + indexName
                     + "] exists; omit --mappings, --type and --shards, or change them with 'rebuild'");

@@ -205,12 +205,19 @@ final class RebuildCommand implements Callable<Integer> {
         if (noWait) {
             return;
         }
+        String concreteName = target.executeWithRetries(
+                        RestRequest.create("GET", "/" + RestRequest.encodeSegment(indexName) + "/_alias"),
+                        RETRY_TIMEOUT)
+                .requireJson()
+                .propertyNames()
+                .iterator()
+                .next();
         while (target.executeWithRetries(RestRequest.create("GET", "/_replication"), RETRY_TIMEOUT)
                         .requireJson()
                         .path("regions")
                         .path(region)
                         .path("generations")
-                        .path(indexName)
+                        .path(concreteName)
                         .asInt(0)
                 < generation) {
             Thread.sleep(POLL_INTERVAL);
