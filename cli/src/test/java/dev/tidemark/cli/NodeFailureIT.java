@@ -5,6 +5,7 @@ import static dev.tidemark.cli.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.config.Role;
+import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
 import java.io.IOException;
@@ -64,11 +65,17 @@ class NodeFailureIT {
 
     @Test
     void survivesAKilledLeader() throws IOException {
+        OutdatedSnapshots snapshots = new OutdatedSnapshots(cluster, "surviving-snapshots");
         String leader = cluster.findLeader();
         processes.killNode(leader);
         load.awaitProgress();
         assertThat(cluster.findLeader()).isNotEqualTo(leader);
+        assertThat(snapshots.readSnapshots(cluster.getTarget(HOME))).containsOnly(200);
         processes.startNode(leader, false);
+        for (RestTarget gateway : cluster.listGatewayTargets(HOME)) {
+            assertThat(snapshots.readSnapshots(gateway)).containsOnly(200);
+        }
+        cluster.executeWithRetries(HOME, "DELETE", "/surviving-snapshots?ignore_unavailable", "");
     }
 
     /** A write that ran twice would skip a version. */
@@ -137,9 +144,12 @@ class NodeFailureIT {
     }
 
     @Test
-    void recoversAfterEveryNodeIsKilled() {
+    void recoversAfterEveryNodeIsKilled() throws IOException {
+        OutdatedSnapshots snapshots = new OutdatedSnapshots(cluster, "lost-snapshots");
         processes.getEndpoints().nodes().keySet().forEach(processes::killNode);
         processes.getEndpoints().nodes().keySet().forEach(node -> processes.startNode(node, false));
+        assertThat(snapshots.readSnapshots(cluster.getTarget(HOME))).containsOnly(404);
+        cluster.executeWithRetries(HOME, "DELETE", "/lost-snapshots?ignore_unavailable", "");
     }
 
     @Test

@@ -98,24 +98,28 @@ public final class GeneratedComparison {
     private ObjectNode createAgreedQuery(SearchGenerator searches) {
         // The number of generated candidates does not depend on the responses.
         for (ObjectNode query : random.createList(4, 4, () -> searches.createQuery(2))) {
-            ComparedResponses responses = sendSearch(createObject(
-                    "query",
-                    query,
-                    "size",
-                    documentCount,
-                    "_source",
-                    false,
-                    "track_scores",
-                    index.isScored(),
-                    "sort",
-                    List.of(createObject(MappingGenerator.UNIQUE_FIELD, "asc"))));
-            recordSearch(responses);
-            if (responses.describeOutcome().equals("answered")
-                    && responses.findDifference().isEmpty()) {
+            if (hasEqualHits(query, false) && (!index.isScored() || hasEqualHits(query, true))) {
                 return query;
             }
         }
         return createObject("range", createObject(MappingGenerator.GROUP_FIELD, createObject("gt", 0)));
+    }
+
+    private boolean hasEqualHits(ObjectNode query, boolean tracksScores) {
+        ComparedResponses responses = sendSearch(createObject(
+                "query",
+                query,
+                "size",
+                documentCount,
+                "_source",
+                false,
+                "track_scores",
+                tracksScores,
+                "sort",
+                List.of(createObject(MappingGenerator.UNIQUE_FIELD, "asc"))));
+        recordSearch(responses);
+        return responses.describeOutcome().equals("answered")
+                && responses.findDifference().isEmpty();
     }
 
     private void loadDocuments() throws IOException {
