@@ -5,9 +5,9 @@ import static dev.tidemark.cli.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.config.Role;
-import dev.tidemark.rig.client.RestTarget;
 import dev.tidemark.rig.local.LocalCluster;
 import dev.tidemark.rig.local.LocalClusterSpec;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

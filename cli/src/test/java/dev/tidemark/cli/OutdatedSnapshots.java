@@ -5,9 +5,9 @@ import static dev.tidemark.cli.TestCluster.TIMEOUT;
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.rig.client.RestRequest;
-import dev.tidemark.rig.client.RestResponse;
-import dev.tidemark.rig.client.RestTarget;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -60,8 +60,7 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
             if (responses.actual().path("error").toString().contains("which a fuzzy query needs")) {
                 return Optional.of("fuzzy query on doc values");
             }
-            if (responses.actual().path("error").toString().contains("has no positions")
-                    && index.getDefinition().toString().contains("synonym")) {
+            if ((responses.actual().path("error").toString().contains("has no positions") || namesUnindexedText(responses)) && index.getDefinition().toString().contains("synonym")) {
                 return Optional.of("phrase with synonyms on a field without positions");
             }
             if (responses.actual().path("error").toString().contains("is requested for more than 256 buckets")) {
@@ -85,7 +84,13 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         return Optional.empty();
     }
 
-    private Optional<String> explainRejection(ComparedResponses responses) {
+    /** OpenSearch checks that a field is indexed for a single token, but not for several at one position. */
+private boolean namesUnindexedText(ComparedResponses responses) {
+ String reason = responses.actual().at("/error/reason").asString("");
+ return !index.listFields(field -> field.hasType("text") && !field.isIndexed() && reason.contains("[" + field.name() + "] is not indexed")).isEmpty();
+}
+
+private Optional<String> explainRejection(ComparedResponses responses) {
         String error = responses.expected().path("error").toString();
         if (ROUNDED_DATE_ERROR.matcher(error).find()) {
             return Optional.of("rounded date with a weekday or AM and PM");
@@ -143,7 +148,9 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         if (agreesWithAllCompletions(responses.request())) {
             return Optional.of("prefix with more completions than max_expansions");
         }
-        if (differsOnlyInNegativeFractions(responses)) {
+        if (!index.listFields(field -> field.hasType("text") && field.definition().path("index_options").asString("").matches("docs|freqs")).isEmpty()
+ && agreesWithEquivalent(responses, EquivalentSearches.disableCrossFieldPhrases(responses.request()))) { return Optional.of("multi-word synonym in cross_fields without positions"); }
+if (differsOnlyInNegativeFractions(responses)) {
             return Optional.of("negative, fractional epoch_second");
         }
         if (differsOnlyInFragmentOverlaps(responses)) {
