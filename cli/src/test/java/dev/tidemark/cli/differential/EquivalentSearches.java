@@ -89,13 +89,15 @@ final class EquivalentSearches {
     }
 
     /** Returns a copy of {@code search} in which {@code cross_fields} matches the words of a synonym in any order. */
-static ObjectNode disableCrossFieldPhrases(ObjectNode search) {
- ObjectNode copy = search.deepCopy();
- copy.findValues("multi_match").stream().filter(query -> query.path("type").asString("").equals("cross_fields")).forEach(query -> ((ObjectNode) query).put("auto_generate_synonyms_phrase_query", false));
- return copy;
-}
+    static ObjectNode disableCrossFieldPhrases(ObjectNode search) {
+        ObjectNode copy = search.deepCopy();
+        copy.findValues("multi_match").stream()
+                .filter(query -> query.path("type").asString("").equals("cross_fields"))
+                .forEach(query -> ((ObjectNode) query).put("auto_generate_synonyms_phrase_query", false));
+        return copy;
+    }
 
-private static List<ObjectNode> listFuzzyWordQueries(ObjectNode query) {
+    private static List<ObjectNode> listFuzzyWordQueries(ObjectNode query) {
         if (query.has("fuzzy")) {
             return List.of(query.deepCopy());
         }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -60,7 +61,9 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
             if (responses.actual().path("error").toString().contains("which a fuzzy query needs")) {
                 return Optional.of("fuzzy query on doc values");
             }
-            if ((responses.actual().path("error").toString().contains("has no positions") || namesUnindexedText(responses)) && index.getDefinition().toString().contains("synonym")) {
+            if ((responses.actual().path("error").toString().contains("has no positions")
+                            || namesUnindexedText(responses))
+                    && index.getDefinition().toString().contains("synonym")) {
                 return Optional.of("phrase with synonyms on a field without positions");
             }
             if (responses.actual().path("error").toString().contains("is requested for more than 256 buckets")) {
@@ -85,12 +88,15 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
     }
 
     /** OpenSearch checks that a field is indexed for a single token, but not for several at one position. */
-private boolean namesUnindexedText(ComparedResponses responses) {
- String reason = responses.actual().at("/error/reason").asString("");
- return !index.listFields(field -> field.hasType("text") && !field.isIndexed() && reason.contains("[" + field.name() + "] is not indexed")).isEmpty();
-}
+    private boolean namesUnindexedText(ComparedResponses responses) {
+        String reason = responses.actual().at("/error/reason").asString("");
+        return !index.listFields(field -> field.hasType("text")
+                        && !field.isIndexed()
+                        && reason.contains("[" + field.name() + "] is not indexed"))
+                .isEmpty();
+    }
 
-private Optional<String> explainRejection(ComparedResponses responses) {
+    private Optional<String> explainRejection(ComparedResponses responses) {
         String error = responses.expected().path("error").toString();
         if (ROUNDED_DATE_ERROR.matcher(error).find()) {
             return Optional.of("rounded date with a weekday or AM and PM");
@@ -148,13 +154,23 @@ private Optional<String> explainRejection(ComparedResponses responses) {
         if (agreesWithAllCompletions(responses.request())) {
             return Optional.of("prefix with more completions than max_expansions");
         }
-        if (!index.listFields(field -> field.hasType("text") && field.definition().path("index_options").asString("").matches("docs|freqs")).isEmpty()
- && agreesWithEquivalent(responses, EquivalentSearches.disableCrossFieldPhrases(responses.request()))) { return Optional.of("multi-word synonym in cross_fields without positions"); }
-if (differsOnlyInNegativeFractions(responses)) {
+        if (!index.listFields(field -> field.hasType("text")
+                                && field.definition()
+                                        .path("index_options")
+                                        .asString("")
+                                        .matches("docs|freqs"))
+                        .isEmpty()
+                && agreesWithEquivalent(responses, EquivalentSearches.disableCrossFieldPhrases(responses.request()))) {
+            return Optional.of("multi-word synonym in cross_fields without positions");
+        }
+        if (differsOnlyInNegativeFractions(responses)) {
             return Optional.of("negative, fractional epoch_second");
         }
         if (differsOnlyInFragmentOverlaps(responses)) {
             return Optional.of("overlapping fragment for a one-character match at the end");
+        }
+        if (differsOnlyInEnclosedTokens(responses)) {
+            return Optional.of("highlight of a token that encloses others");
         }
         if (agreesWithIsolatedFuzzyWords(responses)) {
             return Optional.of("score of a term to which two fuzzy words expand");
@@ -260,6 +276,14 @@ if (differsOnlyInNegativeFractions(responses)) {
                             replaceOverlappingFragments((ArrayNode) fragments, actualHighlight.path(fieldName)));
         }
         return areEqual(expected, responses.actual());
+    }
+
+    /** Returns whether the responses are equal once adjacent highlighted parts of a word share their tags. */
+    private boolean differsOnlyInEnclosedTokens(ComparedResponses responses) {
+        UnaryOperator<JsonNode> joinParts =
+                response -> Json.MAPPER.readTree(response.toString().replaceAll("</em>([^\\s<\"]*)<em>", "$1"));
+        return index.getDefinition().toString().contains("word_delimiter_graph")
+                && areEqual(joinParts.apply(responses.expected()), joinParts.apply(responses.actual()));
     }
 
     /** A fragment that starts where the one before it does can also precede that one in {@code expected}. */

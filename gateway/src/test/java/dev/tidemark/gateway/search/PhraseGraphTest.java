@@ -31,6 +31,14 @@ class PhraseGraphTest {
     }
 
     @Test
+    void completesTheLastWordOfAGraphBeforeASpace() throws IOException {
+        try (SmallIndex index = createIndex("lowercase")) {
+            assertThat(index.searchIds("{'match_bool_prefix': {'title': {'query': 'nyc jack ', 'operator': 'and'}}}"))
+                    .containsExactlyInAnyOrder(1, 5);
+        }
+    }
+
+    @Test
     void multipliesOnlyTheSynonymsOfSeveralWords() throws IOException {
         try (SmallIndex index = createIndex("lowercase")) {
             assertThat(index.searchIds("{'match_phrase_prefix': {'title': 'nyc" + " red".repeat(8) + " coat'}}"))

@@ -39,7 +39,7 @@ record FieldGroup(
             tokens = isPhrase
                     ? analysis.createPhraseQuery(name, text, options.slop)
                     : analysis.createBooleanQuery(name, text, options.operator);
-            lastIsPrefix &= analysis.endsInToken();
+            lastIsPrefix &= analysis.endsInPrefix();
         }
         if (tokens == null) {
             return null;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TextAnalysis extends QueryBuilder {
     private final QueryBudget budget;
-    private boolean endsInToken;
+    private boolean endsInPrefix;
 
     TextAnalysis(Analyzer textAnalyzer, QueryBudget budget) {
         super(textAnalyzer);
@@ -27,9 +27,9 @@ final class TextAnalysis extends QueryBuilder {
         setEnableGraphQueries(Analyzers.allowsGraphQueries(textAnalyzer));
     }
 
-    /** Returns whether nothing follows the last token of the analyzed text, so that the token may be incomplete. */
-    boolean endsInToken() {
-        return endsInToken;
+    /** Returns whether the last token of the analyzed text may be incomplete, because nothing follows it. */
+    boolean endsInPrefix() {
+        return endsInPrefix;
     }
 
     @Override
@@ -40,6 +40,13 @@ final class TextAnalysis extends QueryBuilder {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** As in OpenSearch, the last token of a graph may be incomplete whatever follows it. */
+    @Override
+    protected Query analyzeGraphBoolean(String fieldName, TokenStream source, Occur operator) throws IOException {
+        endsInPrefix = true;
+        return super.analyzeGraphBoolean(fieldName, source, operator);
     }
 
     /** With slop, each path has its own score, so paths cannot be merged. A single merged phrase would not be scored as a span query. */
@@ -74,7 +81,7 @@ final class TextAnalysis extends QueryBuilder {
         @Override
         public void end() throws IOException {
             super.end();
-            endsInToken = lastEndOffset == offsets.endOffset();
+            endsInPrefix = lastEndOffset == offsets.endOffset();
         }
     }
 }
