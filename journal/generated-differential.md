@@ -63,12 +63,40 @@ The 60 seeds are 2001, 2010, 2012, 2022, 2023, 2042, 2048, 2053, 2060, 2062, 206
 2082, 2086, 2106, 2113, 2114, 2115, 2116, 2126, 2127, 2128, 3000, 3001, 3010, 3013, 3014, 3024, 3030, 3033, 3034, 3035, 3037,
 3040, 3041, 3043, 3048, 3051, 3052, 3058, 3063, 3064, 3065, 3067, 3068, 3069, 3070, 3071, 3074, 3075, 3077, 3079, 3090.
 
-**Still open:**
-- Seed 2143 fails, and no rule excuses it. Tidemark enumerates every path through a phrase's token graph, so a multi-word synonym
-  followed by an n-gram filter exceeds `limits.max_clause_count` with four words. OpenSearch splits the graph where its paths meet, and answers.
-  That method would also answer the search of 3063.
-- Of 49 date spellings in each of 25 named formats, 28 differed, and the fix for 2106 covers 6. OpenSearch alone accepts, for example, `2020-12` as
-  `strict_year_month_day`; Tidemark alone accepts `2020-12-31T16Z` as `date_optional_time`.
+## Phrases over a token graph
+In seed 2143, a multi-word synonym before an n-gram filter exceeded `limits.max_clause_count` with four words, because each path
+through the graph was a phrase. OpenSearch nests the alternatives of each word, which [misses matches](text-queries.md) when their lengths differ.
+`PhraseGraph` nests only those of one position, and enumerates the rest. The unchanged requests of seeds 2143 and 3063 now get OpenSearch's
+answers, and the rule for 3063 is deleted.
+
+## Spellings of dates
+A first sample left 22 spellings unexplained. We then gave both parsers 2,100 spellings in each of 27 named formats.
+
+| of 56,700 | only OpenSearch accepts | only Tidemark accepts | values differ |
+| --- | --- | --- | --- |
+| Before | 491 | 442 | 282 |
+| The month and day are optional where OpenSearch's are; only `date_time` ignores case | 148 | 542 | 481 |
+
+Two columns grew because the newly accepted texts fall under existing differences. Every differing value is a year and a time without a
+month, which OpenSearch puts in 1970. What only Tidemark accepts is unambiguous, and mostly was accepted by 0.1.0. Signed long years stay
+malformed, or a negative epoch time would be taken for a year. `DateSpellings` compares 13,608 cases in CI, with ten rules.
+
+## The other endpoints
+`EndpointComparison` ends each generated index with aliases, `_analyze`, `_explain`, a scroll, a point in time, `_delete_by_query`,
+`_cat/indices` and relisting. It uses only queries on which a plain search agrees, so it needs no rules of its own. In 124 seeds it, and the
+changed searches, found:
+
+| difference | treatment |
+| --- | --- |
+| `_analyze` left a position gap between the texts of a normalizer | Fixed |
+| `match_bool_prefix` did not complete the last word of a token graph if a space or a dropped token followed | Fixed |
+| OpenSearch's `_analyze` resolves `edge_ngram` and `elision` differently from its analyzers | Not generated |
+| Highlights of a token with its parts; synonyms on a field without an index or without positions | Rules |
+
+## The time in CI
+The test took 360 to 400 s, and sent most requests one at a time. Twelve threads alone did not help on four busy cores: after 330 s it
+had not reached the generated searches, and each node had used 250 s of CPU. Without the optimizing compiler it took 309 s, with the new
+comparisons. With slower heartbeats too, it took 212 s. These are single runs beside other load.
 
 ## Wrong guesses
 - The first runs filled OpenSearch's heap. The cause was the minimizer: it removed `min_doc_count` from a histogram of 1e60.

@@ -14,6 +14,10 @@ The rejected designs were not built.
 | Point in time | Holding the region's read point back, which would make every read stale. A registry at home, which a cut-off region cannot reach. | Each replica keeps its view, and the id names the watermark. Every search first asks the replicas which still hold it, so gateways keep no state. |
 | `cardinality` | An exact set, whose memory is unbounded. HyperLogLog++, which needs a second, exact representation and bias tables. | The 4,096 lowest hashes: one structure that is exact while it is not full, and whose merge does not depend on the order. It takes 32 KiB on the wire for a standard error of 1.6%, where HyperLogLog would take 4 KiB. |
 
+The search of a bucket needs a query for exactly its documents. Computing a histogram's bounds from its key fails by rounding, so
+`ValueFilter` finds them by bisection with the aggregation's own key function. A date bucket can consist of two periods when the clocks go back.
+A keyword's key must skip the normalizer, which may change its own output: `collapse` and `top_hits` returned another group's hits for such a field.
+
 Wrong guesses, found by random requests against OpenSearch 3.5:
 
 - A passage is anchored at the start of its first match, not at its center as in Lucene.
