@@ -23,6 +23,9 @@ None of the rejected ones was built.
 Refusing every search of `_search` would have refused all of Magento's quick searches, so the copy is implemented. It needs no state,
 because the target is mapped.
 
+Applying `_source.includes` to every response also truncated the documents of `tidemark export`, which a review noticed. It now asks for
+the stored source.
+
 An index that omits both `dynamic` and the templates still expands a pattern to its mapped fields, as 0.1.0 documented.
 
 `PUT /{index}/_mapping` gets 409 while a generation is kept for a rollback, because its rebuild would delete that generation.

@@ -108,6 +108,8 @@ final class ExportCommand implements Callable<Integer> {
                                     HIT_PAGE_SIZE,
                                     "version",
                                     true,
+                                    "_source",
+                                    Map.of("ignore_mapping", true),
                                     "track_total_hits",
                                     false,
                                     "sort",

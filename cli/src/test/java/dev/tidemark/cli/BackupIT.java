@@ -58,7 +58,7 @@ class BackupIT {
         cluster.createIndex("items", TWO_SHARDS);
         Map<String, Long> expected = new TreeMap<>();
         long savedSeqNo = putDocument(expected, "items", "first");
-        cluster.createIndex("exported", "{}");
+        cluster.createIndex("exported", "{\"mappings\": {\"_source\": {\"excludes\": \"cost\"}}}");
         for (String id : List.of("kept", "changed", "deleted")) {
             cluster.execute(HOME, "PUT", "/exported/_doc/" + id, "{}");
         }
@@ -72,7 +72,8 @@ class BackupIT {
         long backupSeqNo = Backup.openBackup(backup).manifest().seqNo();
         assertThat(backupSeqNo).isGreaterThanOrEqualTo(savedSeqNo);
         expected.values().removeIf(seqNo -> seqNo > backupSeqNo);
-        cluster.execute(HOME, "PUT", "/exported/_doc/changed?version=70&version_type=external", "{\"price\":1.50}");
+        cluster.execute(
+                HOME, "PUT", "/exported/_doc/changed?version=70&version_type=external", "{\"price\":1.50,\"cost\":1}");
         cluster.execute(HOME, "DELETE", "/exported/_doc/deleted", "");
         View lost = writeLostRecords();
 
@@ -105,6 +106,10 @@ class BackupIT {
         runCommand(0, "load", "--url", getUrl(), "--index", "exported", exportFile);
         assertThat(new String(send(HOME, "GET", "/exported/_doc/changed", "").body(), StandardCharsets.UTF_8))
                 .contains("\"_version\":70", "{\"price\":1.50}");
+        assertThat(send(HOME, "POST", "/exported/_search", "{\"_source\": {\"ignore_mapping\": true}}")
+                        .body())
+                .asString()
+                .contains("\"cost\":1");
         assertThat(send(HOME, "GET", "/exported/_doc/deleted", "").status()).isEqualTo(404);
         assertThat(send(HOME, "GET", "/exported/_doc/kept", "").status()).isEqualTo(200);
     }

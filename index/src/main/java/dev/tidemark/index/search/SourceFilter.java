@@ -17,8 +17,12 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
 
-/** The {@code _source} parameter: which paths of a document are returned. A pattern may contain {@code *}. */
-public record SourceFilter(boolean enabled, List<String> includes, List<String> excludes) {
+/**
+ * The {@code _source} parameter: which paths of a document are returned. A pattern may contain {@code *}.
+ *
+ * @param ignoresMapping whether the paths that the mapping's {@code _source} omits are returned too
+ */
+public record SourceFilter(boolean enabled, List<String> includes, List<String> excludes, boolean ignoresMapping) {
     public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
     private static final int MAX_PATTERN_COUNT = 1024;
 
@@ -26,6 +30,10 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
         if (includes.size() + excludes.size() > MAX_PATTERN_COUNT) {
             throw ApiException.illegalArgument("[_source] has more than " + MAX_PATTERN_COUNT + " patterns");
         }
+    }
+
+    public SourceFilter(boolean enabled, List<String> includes, List<String> excludes) {
+        this(enabled, includes, excludes, false);
     }
 
     /** Reads the {@code _source} parameter of {@code parent}. */
@@ -44,7 +52,8 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
         SourceFilter filter = new SourceFilter(
                 true,
                 reader.listStrings(value.has("include") ? "include" : "includes"),
-                reader.listStrings(value.has("exclude") ? "exclude" : "excludes"));
+                reader.listStrings(value.has("exclude") ? "exclude" : "excludes"),
+                reader.getBoolean("ignore_mapping", false));
         reader.rejectUnreadKeys();
         return filter;
     }
@@ -53,9 +62,7 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     public void writeSource(BytesRef source, Schema schema, JsonOutput output) {
         if (enabled) {
             output.getGenerator().writeName("_source");
-            boolean whole = !hasPatterns()
-                    && schema.getSourceIncludes().isEmpty()
-                    && schema.getSourceExcludes().isEmpty();
+            boolean whole = !hasPatterns() && !getMappingFilter(schema).hasPatterns();
             output.writeRawValue(
                     whole ? source : new BytesRef(filterSource(BytesRef.deepCopyOf(source).bytes, schema)));
         }
@@ -67,8 +74,11 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
 
     /** Applies the mapping's {@code _source} patterns, and then this filter's. */
     public byte[] filterSource(byte[] source, Schema schema) {
-        return filterSource(
-                new SourceFilter(true, schema.getSourceIncludes(), schema.getSourceExcludes()).filterSource(source));
+        return filterSource(getMappingFilter(schema).filterSource(source));
+    }
+
+    private SourceFilter getMappingFilter(Schema schema) {
+        return ignoresMapping ? ALL : new SourceFilter(true, schema.getSourceIncludes(), schema.getSourceExcludes());
     }
 
     byte[] filterSource(byte[] source) {
