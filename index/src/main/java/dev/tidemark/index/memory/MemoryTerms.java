@@ -1,5 +1,6 @@
 package dev.tidemark.index.memory;
 
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
@@ -15,7 +16,7 @@ import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
 /** The terms and postings of one field. An exact lookup uses the hash table; only other uses sort the terms. */
-final class MemoryTerms extends Terms {
+public final class MemoryTerms extends Terms {
     private final OccurrenceStore.View index;
     private final IndexOptions options;
     private final DocumentOrder order;
@@ -29,6 +30,15 @@ final class MemoryTerms extends Terms {
     @Override
     public TermsEnum iterator() {
         return new MemoryTermsEnum();
+    }
+
+    /** Passes each term, in no particular order, to {@code visitor}, which must not keep it. */
+    public void visitTerms(Consumer<BytesRef> visitor) {
+        TermTable.View terms = index.terms();
+        BytesRef term = new BytesRef();
+        for (int termId = 0; termId < terms.getTermCount(); termId++) {
+            visitor.accept(terms.getTerm(termId, term));
+        }
     }
 
     @Override

@@ -6,14 +6,14 @@ import org.apache.lucene.util.BytesRef;
  * An int that holds a term's length above one bit for each of its characters, modulo the number of bits. One edit
  * changes the length by at most 1, sets at most one bit and clears at most one.
  */
-final class TermSignature {
+public final class TermSignature {
     private static final int CHARACTER_BITS = 27;
     private static final int CHARACTER_MASK = (1 << CHARACTER_BITS) - 1;
 
     private TermSignature() {}
 
     /** Takes the last byte of each character of UTF-8, and accepts other bytes too. */
-    static int computeSignature(BytesRef term) {
+    public static int computeSignature(BytesRef term) {
         int characters = 0;
         int length = 0;
         for (int i = 0; i < term.length; i++) {
@@ -26,7 +26,7 @@ final class TermSignature {
     }
 
     /** Returns a lower bound of the edit distance between two terms. */
-    static int computeMinDistance(int left, int right) {
+    public static int computeMinDistance(int left, int right) {
         // The insertions that make a term longer remove none of its characters.
         int growth = (right >>> CHARACTER_BITS) - (left >>> CHARACTER_BITS);
         return Math.max(

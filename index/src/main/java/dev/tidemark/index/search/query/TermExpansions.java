@@ -1,8 +1,10 @@
 package dev.tidemark.index.search.query;
 
+import dev.tidemark.index.memory.MemoryTerms;
 import dev.tidemark.index.search.cache.CachedPostings;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.LiveSearcher;
+import dev.tidemark.index.search.cache.TermSignature;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,6 +79,16 @@ final class TermExpansions {
             Terms terms = segment.getReader().terms(term.field());
             if (cached != null) {
                 cached.visitSimilarTerms(term.bytes(), prefix, editCount, addIfSimilar);
+            } else if (terms instanceof MemoryTerms recent) {
+                // Testing every term is cheaper than sorting them and compiling an automaton.
+                int signature = TermSignature.computeSignature(term.bytes());
+                recent.visitTerms(bytes -> {
+                    if (StringHelper.startsWith(bytes, prefix)
+                            && TermSignature.computeMinDistance(signature, TermSignature.computeSignature(bytes))
+                                    <= editCount) {
+                        addIfSimilar.accept(bytes);
+                    }
+                });
             } else if (terms != null) {
                 if (automaton == null) {
                     automaton = new FuzzyQuery(term, editCount, prefixLength, 1, transpositions).getAutomata();
