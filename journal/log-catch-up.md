@@ -89,3 +89,15 @@ Alternately, writes stopped for 6.7, 5.8 and 6.8 s before these changes, and for
 and took 7 s, and the new leader started its term 0.1 s later. So that gap is the copy, and it is bound by CPU here. **The gain of the larger window is not established.**
 
 Not built: verifying the log while Ratis builds its server, for about 0.7 s. A failed verification would then have to release a server that was never started.
+
+### On separate machines
+The tenth campaign (`b7354028`) had these changes, and others to the relays. It was shorter than the ninth and ran on other machines, so the two are no controlled comparison.
+
+| at 30,000 writes/s | result |
+| --- | --- |
+| Three kills or pauses of a healthy leader with a healthy successor | Writes stopped for 0.6, 0.6 and 0.4 s. The maximum lag was 1.0, 0.9 and 1.1 s. |
+| Two restarts, after 25 and 22 s away | Current 8.4 and 8.7 s after the line that logs the start, of which 3.2 and 2.2 s passed before the node could vote. That line comes about 5 s after the launch. |
+| An empty disk | Current after 14 s |
+| A pause of 19 s, under a new leader whose host withheld three of its eight cores | **Current after 35 s.** The follower had seven idle cores, so the leader's sending was the limit. |
+
+A leader does not hand over because it is slow. That would have shortened the last row, and was not built.
