@@ -31,7 +31,6 @@ public class HeapLoad {
         Layout layout = Layouts.parseLayout(body, null, Settings.DEFAULTS);
         var node = new LuceneNodeStorage(data, IndexMetrics.registerMeters(new SimpleMeterRegistry()));
         node.listShards();
-        node.setThrottleFactory(() -> () -> java.util.concurrent.locks.LockSupport.parkNanos(Long.getLong("flushDelayMillis", 0) * 1_000_000));
         for (int shard = 0; shard < 2 + Integer.parseInt(args[2]); shard++) {
             ShardStorage storage = node.openShard(new ShardId(1, 1, shard), layout, Throwable::printStackTrace);
             storage.loadCommits();

@@ -36,4 +36,8 @@ Two later runs on separate machines had no cutover under load: [one under repeat
 | **A commit for each prefetch** (chosen) | It also protects an unfinished backfill, for the price of keeping a merge's inputs until the next commit is complete. |
 | Cut over once each shard has one current replica | With two copies, one fault in the next minute would make the index unavailable, and half of the search capacity would be missing. |
 
-The first and the last were not measured.
+The first and the last were not measured. In the next fault run, a local rebuild of 2 million listings cut over in its three regions after 133, 167 and 191 s, while the faults went on.
+
+## What remains
+A backfill that stops for a peer, and restarts because that peer fails, resumes at the head of the stream and rescans from home. That took one shard 75 s in that run, where a replay of
+the relays' log might have sufficed. Prefetched commits do not hold that log either.

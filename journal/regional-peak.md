@@ -19,7 +19,7 @@ included. The data was loaded anew before `15c5d72e` and `c7907476`, and one ind
 | `c7907476` | 8 segments per tier, 16 in builders | About 60, over 5 minutes; 6 more were stolen | 0.7% refused until a machine was lost. Every shard was built, but after 900 s, the last 270 idle, there was no cutover. |
 
 The last run's steady p99 was 918 ms, with single searches of up to 29 s; `15c5d72e` had 218 ms. One generator retransmitted 61,133 TCP segments in five minutes, and the other seven at most 8,
-so packet loss at that machine is the likely cause. We have not diagnosed the missing cutover. We ended the run by deleting the
+so packet loss at that machine is the likely cause. The cutover [waited for two copies on a slow machine](rebuild-takeover.md#rebuilds-that-did-not-end). We ended the run by deleting the
 index, so its final comparison did not run. Its other checks found no violation.
 
 From home, `ca372c48` rebuilt those 12 shards to 6. A region with 12 shards was already at its limit: it refused 4% of the searches, the rebuild
@@ -33,7 +33,7 @@ What each failure taught:
 - **We then overcorrected** with four segments per tier. A simulation of Lucene's policy showed that only the yielding had mattered.
 - **A rebuild without searches became three times slower, and we blamed the merges.** Home copied 9.8 million listings in 100 s on `7a6343c`. It needed about 530 s for all on `3b948bb`,
   which still deferred merges, and over 600 s on both later commits, whose merge policies differ. Its nodes had two idle cores. The untested suspect is `86e4390`, since which
-  background tasks sleep whenever the kernel's run queue shows no spare CPU.
+  background tasks sleep whenever the kernel's run queue shows no spare CPU. [That rule has since been deleted](cpu-scheduler.md#the-run-queue-rule-is-deleted).
 - **Two generations need 19.5 of 24 GB.** Superseded files stayed pinned while no write came, and all four copies merged the same segments.
 - **These machines have almost no cache.** A dependent load in a 4 MB array took 150 to 200 ns on eleven index machines under load, and 16 ns on the twelfth. A call took about 400 µs
   on the former and 83 on the latter. A harness on a quiet machine understates every cache miss.
