@@ -131,7 +131,7 @@ The workload above took half of three cores. In four runs without much stolen CP
 and the cutover came after 53 to 60 s. In two more runs the host withheld CPU, and the nodes were 64 and 83% busy before the rebuild. They refused 36,303 and 47,538 searches, and
 cut over only after the traffic.
 
-The tail comes from the rebuild's first 15 s and from the cutover; between them the worst seconds had 14 to 49 ms. In the first 30 s, background work was suspended for
+The tail comes from the rebuild's first 20 s and from the cutover; between them the worst seconds had 14 to 49 ms. In the first 30 s, background work was suspended for
 up to a quarter of the time and got under 0.4 cores, so yielding more would not help. The compiler, which no work class covers, took 0.45 cores over the rebuild, against 0.25 before.
 Our guess is that the scan and the new layout invalidate compiled search code, which then queues behind the rebuild's. A second rebuild in the same process would test that.
 

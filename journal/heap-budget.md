@@ -26,6 +26,17 @@ regions while the young generation fills.
 In single runs, one mixed collection in place of two paused 2,479 ms against 1,548. Regions of 16 MB paused 982 ms against 579 without
 backfills, though the ballast's size favours small regions, and `TokenLog` sizes its pages for 2 MB. `G1HeapWastePercent` was not tried.
 
+**Then G1 marked without a break** (2027-01-08). At the regional peak, every third young collection of an index node started a marking, and the pauses of markings were 47% of all.
+The adaptive threshold subtracts the reserve and the young generation from the heap, which leaves less than the live data. The launcher now fixes it at 45%.
+Three runs each, alternately, of [a rebuild at half load](cpu-scheduler.md#at-half-load-the-target-is-missed); the host withheld CPU in the first of each:
+
+| threshold | markings of four nodes | paused share of the rebuild | search p99, ms |
+| --- | --- | --- | --- |
+| Adaptive | 29, 19, 34 | 1.3, 0.8, 1.1% | 905, 81, 134 |
+| **Fixed** | 13, 12, 12 | 0.9, 0.7, 0.7% | 253, 127, 82 |
+
+We had expected those pauses to set the p99, and they do not. In `HeapLoad.java`, whose live data exceeds either threshold, both paused 1.1 to 1.3 s a minute, without an evacuation failure.
+
 ## What is live at once
 The heap after a remark overstates it: 3.4 GB with the old flags and 2.5 GB with the new, under one load. The first two rows are the
 maxima after a full collection every 0.6 s, less 60 MB of the harness, in single runs.

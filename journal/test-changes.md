@@ -358,3 +358,13 @@ checkers and the lists of expected differences. It planted no defects in the pro
 | `ResponseComparison` | Slightly wider, with no effect on hits or counts: `_ignored`, an empty `meta`, a boolean `_as_string`, and an absolute tolerance of 1e-12. |
 | `ReferenceSearch` | Justified. A difference is excused only if OpenSearch, without its shortcuts, gives exactly Tidemark's response. |
 | `KnownDifferences` | Applies only to the new generated searches, so nothing is lost. **Three rules were wider than their causes,** and have since been [narrowed](generated-differential.md#the-second-long-run). They excused any difference in a search with `time_zone` and an epoch bound, in a string with a negative fraction, or in the highlights of a response with a one-character match at the end. Most others confirm the cause with a second search or by the error's text. |
+
+## Prefetched commits, and the deleted run queue rule
+
+2027-01-08. These changes have had no second reader.
+
+| change | reason |
+| --- | --- |
+| `copyKeepsItsFilesWhileItsPeerRestarts` checks only the files of complete commits | The next prefetch has links to the same files, and is cancelled. It still demands that the copy backfills nothing. |
+| `backfillThatYieldsToALaggingPeerCopiesItsCommit` cuts over first, and awaits an indexed document | A generation that does not serve no longer starts that backfill, so the case would have tested nothing. |
+| `backgroundWorkSleepsWhileOtherProcessesSaturateTheMachine` is deleted | So is [its rule](cpu-scheduler.md#the-run-queue-rule-is-deleted). |
