@@ -25,10 +25,15 @@ import dev.tidemark.simulator.ShapedLink;
 import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Endpoint;
+import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +60,7 @@ public final class SimulatedChannel {
     private final Map<String, RelayChannelClient> clients = new TreeMap<>();
     private final Map<String, MeterRegistry> relayMetrics = new TreeMap<>();
     private Duration diskLatency = Duration.ofMillis(2);
+    private final Map<String, Duration> frameDelays = new TreeMap<>();
     private TestHistory history;
     private ShapedLink link;
     private long replayFloorSeqNo = Long.MAX_VALUE;
@@ -160,6 +166,11 @@ public final class SimulatedChannel {
         return getLink(relay).receivedSeqNo() == history.getHeadSeqNo();
     }
 
+    /** Delays the frames of {@code logNode}, but not its statuses. */
+    public void setFrameDelay(String logNode, Duration delay) {
+        frameDelays.put(logNode, delay);
+    }
+
     public void setDiskLatency(Duration latency) {
         diskLatency = latency;
     }
@@ -218,7 +229,7 @@ public final class SimulatedChannel {
     }
 
     private void startLogNode(String node) {
-        RoleContext direct = network.startRole(node, Role.LOG, settings);
+        RoleContext direct = wrapWithFrameDelay(network.startRole(node, Role.LOG, settings));
         RoleContext context = link == null ? direct : link.wrapContext(direct);
         HomeChannel channel = new HomeChannel(context, getDisk(node), createDiskExecutor(context), () -> {});
         channel.setLeader(node.equals("home-1"));
@@ -228,6 +239,27 @@ public final class SimulatedChannel {
             byte[] compressed = new byte[request.maxBytes() * 2 / 5];
             return CompletableFuture.completedFuture(new BackfillChunk(request.range(), 0, History.EMPTY, compressed));
         });
+    }
+
+    private RoleContext wrapWithFrameDelay(RoleContext context) {
+        InvocationHandler handler = (_, method, arguments) -> {
+            Duration delay = frameDelays.get(context.node().name());
+            if (delay != null && arguments != null && arguments[arguments.length - 1] instanceof Frame frame) {
+                context.loop().schedule(delay, () -> context.endpoint().send((Address) arguments[0], Lane.LIVE, frame));
+                return null;
+            }
+            return method.invoke(context.endpoint(), arguments);
+        };
+        Endpoint endpoint = (Endpoint)
+                Proxy.newProxyInstance(Endpoint.class.getClassLoader(), new Class<?>[] {Endpoint.class}, handler);
+        return new RoleContext(
+                context.node(),
+                context.membership(),
+                settings,
+                endpoint,
+                context.loop(),
+                context.random(),
+                context.metrics());
     }
 
     private Executor createDiskExecutor(RoleContext context) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -64,6 +65,10 @@ final class ParentSelector {
     private long selectionNanos;
     private long leaderSeenNanos;
     private boolean historyMismatch;
+    private @Nullable Address previousParent;
+
+    /** When this relay last had what the log nodes had, or changed its parent. */
+    private long parentCurrentNanos;
 
     ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber) {
         this.context = context;
@@ -112,7 +117,7 @@ final class ParentSelector {
 
     /**
      * Returns the best source now, given the present {@code parent}, or empty if none has anything to offer. A change of
-     * parents doubles the stream for a moment, so with a {@code busy} log, a preference alone moves no WAN stream.
+     * parents doubles the stream for a moment, so with a {@code busy} log, a preference alone moves no stream.
      */
     Optional<Selection> selectParent(@Nullable Address parent, boolean logWritable, boolean busy) {
         detectPause();
@@ -252,11 +257,12 @@ final class ParentSelector {
         // Another log node would send the parent's backlog again, over the link that has caused it.
         Predicate<Source> sendsBacklog = source -> source.address().equals(parent)
                 && (source.getProgressSeqNo() > log.getHeadSeqNo() || subscriber.isLinkCongested(source.address()));
+        boolean parentLate = isLocalParentLate(parent);
         Stream<Source> direct = logNodes.stream()
                 .filter(sendsBacklog.or(currentLogNodes::contains))
-                .sorted(Comparator.comparing((Source source) -> !(busy
-                                && source.address().equals(parent)
-                                && !context.isInRegion(source.address().node())))
+                .sorted(Comparator.comparing((Source source) ->
+                                parentLate && source.address().equals(parent))
+                        .thenComparing(source -> !(busy ? source.address().equals(parent) : sendsBacklog.test(source)))
                         .thenComparing(source -> source.status().upstream().reachesLeader() == prefersFollowers)
                         .thenComparing(preferParent(parent)));
         Stream<Source> indirect = listCompatibleSources(listRemoteRelays(), Role.RELAY).stream()
@@ -282,6 +288,17 @@ final class ParentSelector {
                 .sorted(Comparator.comparing(
                         source -> leaderMissing && !source.status().upstream().reachesLeader()))
                 .toList();
+    }
+
+    /** At home, the log nodes share no link, so another may be faster than a parent that is short of CPU. */
+    private boolean isLocalParentLate(@Nullable Address parent) {
+        if (!Objects.equals(parent, previousParent) || logNodeProgress.isCurrent(log.getHeadSeqNo())) {
+            previousParent = parent;
+            parentCurrentNanos = context.loop().getNanoTime();
+        }
+        return parent != null
+                && context.isInRegion(parent.node())
+                && hasElapsed(parentCurrentNanos, LivenessTimeouts.MAX_SOURCE_LAG);
     }
 
     /**

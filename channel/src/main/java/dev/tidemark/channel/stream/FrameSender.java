@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +37,18 @@ final class FrameSender {
     private static final long MAX_RETRANSMIT_BUDGET_BYTES = 256 << 10;
     private static final long LOCAL_WINDOW_BYTES = 8 << 20;
 
+    // A node's shards share one connection, so the frames of a generation that does not serve delay all others.
+    private static final long BACKGROUND_WINDOW_BYTES = 1 << 20;
+    private static final long MIN_BACKGROUND_WINDOW_BYTES = 128 << 10;
+    private static final long MAX_BACKGROUND_ROUND_TRIP_NANOS =
+            Duration.ofMillis(300).toNanos();
+
     private final RoleContext context;
     private final Address subscriber;
     private final long subscriptionId;
     private final long minReorderNanos;
     private final Counter retransmitCounter;
+    private final BooleanSupplier background;
 
     /** Null inside a region. */
     private final @Nullable SendPacer pacer;
@@ -48,6 +56,7 @@ final class FrameSender {
     private final NavigableMap<Long, Frame> unacknowledged = new TreeMap<>();
     private long reorderNanos;
     private long minRoundTripNanos = Long.MAX_VALUE;
+    private long roundTripNanos;
     private long frameCount;
     private long sentBytes;
     private long receivedBytes;
@@ -59,7 +68,13 @@ final class FrameSender {
     private long newestEchoNanos;
 
     FrameSender(
-            RoleContext context, Address subscriber, Subscribe request, LogRate logRate, Counter retransmitCounter) {
+            RoleContext context,
+            Address subscriber,
+            Subscribe request,
+            LogRate logRate,
+            Counter retransmitCounter,
+            BooleanSupplier background) {
+        this.background = background;
         this.context = context;
         this.subscriber = subscriber;
         this.subscriptionId = request.subscriptionId();
@@ -79,8 +94,15 @@ final class FrameSender {
         long nowNanos = context.loop().getNanoTime();
         return sentBytes < creditBytes
                 && (pacer == null
-                        ? sentBytes - receivedBytes < LOCAL_WINDOW_BYTES
+                        ? fitsLocalWindow(sentBytes - receivedBytes)
                         : pacer.tryAdmit(sentBytes, getInFlightNanos(nowNanos), nowNanos));
+    }
+
+    private boolean fitsLocalWindow(long inFlightBytes) {
+        long backgroundBytes = roundTripNanos > MAX_BACKGROUND_ROUND_TRIP_NANOS
+                ? MIN_BACKGROUND_WINDOW_BYTES
+                : BACKGROUND_WINDOW_BYTES;
+        return inFlightBytes < backgroundBytes || (inFlightBytes < LOCAL_WINDOW_BYTES && !background.getAsBoolean());
     }
 
     /** Returns the age of the first unacknowledged frame that no later message has overtaken, or 0. */
@@ -181,7 +203,8 @@ final class FrameSender {
         // A subscription that a restarted source has accepted again can echo the clock of the previous process.
         if (credit.echoNanos() - newestEchoNanos > 0 && credit.echoNanos() - lastReceivedNanos <= 0) {
             newestEchoNanos = credit.echoNanos();
-            minRoundTripNanos = Math.min(minRoundTripNanos, lastReceivedNanos - newestEchoNanos);
+            roundTripNanos = lastReceivedNanos - newestEchoNanos;
+            minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
             if (pacer != null) {
                 pacer.recordRoundTrip(newestEchoNanos, receivedBytes, lastReceivedNanos);
             }

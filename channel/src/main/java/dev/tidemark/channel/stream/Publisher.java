@@ -145,10 +145,10 @@ public final class Publisher implements AutoCloseable {
             ShardFilter filter = request.filter();
             LogCursor<?> cursor = filter == null
                     ? new LogCursor.Unfiltered(log, request.afterSeqNo())
-                    : new LogCursor.Filtered(
-                            log, request.afterSeqNo(), filter, decodedLog, () -> hasOlderGeneration(filter));
+                    : new LogCursor.Filtered(log, request.afterSeqNo(), filter, decodedLog, () -> isBackground(filter));
 
-            FrameSender sender = new FrameSender(context, subscriber, request, logRate, retransmitCounter);
+            FrameSender sender = new FrameSender(
+                    context, subscriber, request, logRate, retransmitCounter, () -> isBackground(filter));
             subscription = new Subscription(subscriber, request, sender, cursor);
             subscriptions.put(request.subscriptionId(), subscription);
         }
@@ -230,8 +230,7 @@ public final class Publisher implements AutoCloseable {
                 .toList();
         previousHeadSeqNo = log.getHeadSeqNo();
         List<String> descriptions = lagging.stream()
-                .filter(subscription ->
-                        !hasOlderGeneration(subscription.request().filter()))
+                .filter(subscription -> !isBackground(subscription.request().filter()))
                 .limit(MAX_LOGGED_SUBSCRIPTION_COUNT)
                 .map(this::describeBacklog)
                 .toList();
@@ -281,14 +280,17 @@ public final class Publisher implements AutoCloseable {
         }
     }
 
-    /** Returns whether an older generation of the same index subscribes, which then probably serves the region. */
-    private boolean hasOlderGeneration(@Nullable ShardFilter filter) {
+    /** Returns whether the newest catalog makes another generation of the subscriber's index serve this region. */
+    private boolean isBackground(@Nullable ShardFilter filter) {
         return filter != null
-                && subscriptions.values().stream()
-                        .map(subscription -> subscription.request().filter())
-                        .anyMatch(other -> other != null
-                                && other.indexId() == filter.indexId()
-                                && other.generation() < filter.generation());
+                && log.getCheckpoint()
+                        .catalog()
+                        .findIndex(filter.indexId())
+                        .filter(index ->
+                                index.getActiveGeneration(context.node().region())
+                                                .number()
+                                        != filter.generation())
+                        .isPresent();
     }
 
     private boolean hasConflict(Subscribe request) {

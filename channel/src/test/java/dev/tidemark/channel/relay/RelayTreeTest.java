@@ -98,6 +98,17 @@ class RelayTreeTest {
     }
 
     @Test
+    void homeLeavesALeaderWhoseFramesAreLate() {
+        SimulatedChannel channel = new SimulatedChannel(2, Map.of(), 3, "home").startNodes();
+        channel.setFrameDelay("home-1", Duration.ofMillis(2_900));
+        for (int i = 0; i < 5; i++) {
+            long seqNo = channel.getHistory().getHeadSeqNo();
+            channel.runWrites(Duration.ofSeconds(2));
+            assertThat(channel.getSyncedSeqNo("home-relay-2")).isGreaterThan(seqNo);
+        }
+    }
+
+    @Test
     void shardsAvoidTheRelayThatPullsTheWanCopy() {
         SimulatedChannel channel = new SimulatedChannel(3, Map.of(), 3, "eu").startNodes();
         IntStream.range(0, 6).forEach(i -> channel.subscribeShard("eu", i, 6));

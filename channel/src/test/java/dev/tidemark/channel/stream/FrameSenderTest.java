@@ -9,6 +9,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Batch;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.Address;
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FrameSenderTest {
     @Test
@@ -33,9 +36,39 @@ class FrameSenderTest {
                 new Address("relay", Role.RELAY),
                 new Subscribe(1, 0, History.EMPTY, null, 1_000),
                 new LogRate(),
-                context.metrics().counter("retransmissions"));
+                context.metrics().counter("retransmissions"),
+                () -> false);
         long futureNanos = context.loop().getNanoTime() + Duration.ofHours(1).toNanos();
         sender.handleCredit(new Credit(1, 0, new byte[0], 0, 1_000, futureNanos));
         assertThat(sender.canSend()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1000, 32", "true, 20, 4", "true, 1000, 1"})
+    void limitsTheFramesInFlightOfAGenerationThatDoesNotServe(
+            boolean background, int roundTripMs, int expectedFrameCount) {
+        Topology topology = new Topology(
+                "home", List.of(new NodeSpec("node", "home", List.of(Role.RELAY, Role.INDEX), "", 0, 0, 0, Map.of())));
+        Simulation simulation = new Simulation(1);
+        RoleContext context =
+                new SimulatedNetwork(simulation, topology).startRole("node", Role.RELAY, Settings.DEFAULTS);
+        FrameSender sender = new FrameSender(
+                context,
+                new Address("node", Role.INDEX),
+                new Subscribe(1, 0, History.EMPTY, null, 0),
+                new LogRate(),
+                context.metrics().counter("retransmissions"),
+                () -> background);
+        long startNanos = context.loop().getNanoTime();
+        simulation.runFor(Duration.ofMillis(roundTripMs));
+        sender.handleCredit(new Credit(1, 0, new byte[0], 0, 16 << 20, startNanos + 1));
+
+        int frameCount = 0;
+        byte[] payload = new byte[256 << 10];
+        while (sender.canSend()) {
+            frameCount++;
+            sender.sendBatch(new Batch(frameCount, frameCount, null, payload));
+        }
+        assertThat(frameCount).isEqualTo(expectedFrameCount);
     }
 }

@@ -39,7 +39,8 @@ class TailProbeTest {
                 index.endpoint().getAddress(),
                 new Subscribe(1, 0, History.EMPTY, null, 1_000),
                 new LogRate(),
-                relay.metrics().counter("retransmissions"));
+                relay.metrics().counter("retransmissions"),
+                () -> false);
         relay.loop().schedulePeriodically(Duration.ofMillis(10), () -> sender.sendHeartbeatIfDue(1));
 
         sender.sendBatch(Batch.encodeRecords(List.of(new Tick(1, 1, 0))));

@@ -146,6 +146,7 @@ final class Connections {
                 lane -> new Dialer(
                         new Handshake(identity.clusterId(), identity.node().name(), node.name(), lane),
                         tls,
+                        remote,
                         selectThread(lane),
                         () -> resolveAddress(node.name()),
                         () -> createConnection(node.name(), lane)));

@@ -1,5 +1,6 @@
 package dev.tidemark.transport.netty;
 
+import dev.tidemark.transport.Lane;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -27,6 +28,7 @@ final class Dialer {
 
     private final Handshake handshake;
     private final @Nullable TransportTls tls;
+    private final boolean remote;
     private final EventLoop loop;
     private final Supplier<Optional<InetSocketAddress>> addressResolver;
     private final Supplier<Connection> connectionFactory;
@@ -48,11 +50,13 @@ final class Dialer {
     Dialer(
             Handshake handshake,
             @Nullable TransportTls tls,
+            boolean remote,
             EventLoop loop,
             Supplier<Optional<InetSocketAddress>> addressResolver,
             Supplier<Connection> connectionFactory) {
         this.handshake = handshake;
         this.tls = tls;
+        this.remote = remote;
         this.loop = loop;
         this.addressResolver = addressResolver;
         this.connectionFactory = connectionFactory;
@@ -161,7 +165,11 @@ final class Dialer {
         }
         lastRefusal = "";
         backoffMillis = MIN_BACKOFF_MILLIS;
-        Sockets.limitKernelBacklog(channel);
+        // A live lane inside a region has no stripes to choose from, and on a busy host the limit halves its
+        // throughput.
+        if (remote || handshake.lane() != Lane.LIVE) {
+            Sockets.limitKernelBacklog(channel);
+        }
         HeartbeatHandler handler = HeartbeatHandler.createForDialer(attempt, System.nanoTime() - startNanos);
         channel.pipeline().addLast(handler);
         attempt.attachChannel(channel);
