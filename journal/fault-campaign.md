@@ -1,6 +1,6 @@
 # Fault campaigns on separate machines
 
-2027-01-08. **Decision:** the 3 s limit is checked on five regions, with relays beside index replicas. No campaign passes it, and the last one is worse than run 6.
+2027-01-08. **Decision:** the 3 s limit is checked on five regions, with relays beside index replicas. No campaign through run 10 passes it.
 
 ## Why
 
@@ -148,7 +148,7 @@ A simulation later showed such lag, and its cause was the pacer of the live stre
 
 ## After the new scheduler, flow control and read path
 These runs used `bin/host-driver` on run 1's layout in every region, with run 4's weights and 200 Mbit/s throughout. A fault now waits for green health within its round
-and starts at once, where it was skipped before. The schedule differs from run 6's, and `d27396d` was not run under it. No run gave a wrong answer or lost a write.
+and starts at once, where it was skipped before. The schedule differs from run 6's, and `d27396d` was not run under it. No run lost a write, and only run 10 gave a wrong answer.
 
 | run | commit | faults | audit |
 | --- | --- | --- | --- |
@@ -156,6 +156,7 @@ and starts at once, where it was skipped before. The schedule differs from run 6
 | Leaders and gateways | `aa77683e` | A kill and a pause of the leader, three restarts of log nodes, two pauses of home gateways | None; at most 2.1 s |
 | 8 | `2b95040f` | Stopped after 140 s | |
 | 9 | That, and the 40 ticks below | 97, at least 8 on the leader; 21 skipped | **15,293 lag violations of 901,655, up to 10.9 s**; three periods without an answer |
+| 10 | `b7354028`; three regions, 320 s | 22, a partition of three nodes and two power losses; 6 skipped | **3,343 lag violations of 224,106, up to 6.8 s**; **wrong generation labels** |
 
 The gateway pauses do not repeat the failed gateway run: `bench` now avoids a paused gateway, so there was no burst.
 
@@ -167,6 +168,13 @@ Found and changed:
   now waits for 40 ticks. In run 9's first 440 s, a region had at most 236 failed searches in 5 s, against 1,126 in run 8.
 - A new subscription's pacer ([bulk-pacing.md](bulk-pacing.md)) and a livelock of redundant backfills ([rebuild-takeover.md](rebuild-takeover.md)).
 - The driver's old disk was not synced, so a later power loss emptied `node.owner` and the node stayed down. That explains `eu`'s violations at the end of run 9, where a second node failed.
+
+### Run 10
+- **A point in time that outlived a cutover and its rollback was labelled generation 3, where it had been 1.** The rollback of one region had introduced that. Such a point gets 404 again.
+- **Home lagged for 80 s under a leader whose host withheld 3 of its 8 cores.** [lag-after-faults.md](lag-after-faults.md#run-10) has the causes and the changes. Home had the highest lag in each
+  of those periods. In all others, no region passed 1.1 s.
+- **The run's second half had no write load from `bench`.** Its pool closed a connection at each timeout of a queued request, and never recovered; we first blamed flow control. So only 150 s
+  ran at 30,000 writes/s, and the partition and the power losses were not among them.
 
 ### What to do next
 1. **`ap` was 4 to 10 s behind for over a minute in run 9.** Flow control alternated between `SATURATED` and `IMPAIRED` every few seconds, and the relay changed

@@ -1,7 +1,7 @@
 # Lag that outlasted its fault
 
 2027-01-08. **Decision:** a busy WAN stream keeps its parent, and only a long delay holds it below the log's rate. A relay's log read
-covers up to 4 MB. Replicas open and keep every eighth tick.
+covers up to 4 MB. Replicas open and keep every eighth tick. A generation that does not serve has a small send window.
 
 ## The problem
 [Fault run 9](fault-campaign.md) had 15,293 violations of the 3 s limit. Its logs did not say which stage was behind. The table infers that from the
@@ -71,6 +71,27 @@ A replica kept the newest two ticks of each level above the point, and a replica
 A replica now keeps every tick for 16 more, and every eighth for 128. Past the point, a step ends at every eighth tick, unless the queue holds 128 or more. At first that applied before the point too, and
 `RestartedReplicaTest` showed that a slow replica then caught up later. Keeping *all* ticks for 3 s was
 rejected without a measurement: each report lists them, so a region that is behind would get more work.
+
+## Run 10
+This run had the changes above, but for the repeated probe. The new messages named two further causes, both at home.
+
+**A leader that was short of CPU sent 4 MB/s to the relay beside it,** with a full window of 8 MB and round trips of 2 s. The followers were nearly idle, but the relay preferred the leader.
+A relay at home now leaves a log node once it has been behind for 0.4 s, and the rule for a busy log keeps it from returning.
+
+BBR sizes its window for the least round trip, which on such a host is far below the usual one. One connection between two network namespaces, whose forwarder stalls for a mean of 30 ms at
+every second step, and whose sender wakes 10 ms late, carried these MB/s in two runs:
+
+| | `TCP_NOTSENT_LOWAT` of 128 KB | no limit |
+| --- | --- | --- |
+| BBR | 10.1, 11.0 | 24.5, 27.1 |
+| CUBIC | 33.7, 32.5 | 35.5, 38.5 |
+
+The live lane inside a region no longer sets that limit. CUBIC would gain more, but an unprivileged process may not be allowed to select it. That this limited the leader is inferred.
+
+**A rebuild's replays delayed the serving shards of a restarted node.** All seven were equally far behind, up to 34 ticks, from the moment when its shards of the new generation began to replay. Their relay
+had three idle cores and no backlog for them. A node's subscriptions share one connection, on which each could queue 8 MB. One of a generation that does not serve now has a window of 1 MB, and of
+128 KB while its round trip exceeds 300 ms. The relay takes the serving generation from the catalog; it had assumed the oldest, which is wrong while one is retained for a rollback.
+Only a unit test covers that window.
 
 ## Not changed
 The alternation of `SATURATED` and `IMPAIRED` followed from positions that advanced in steps of seconds.
