@@ -107,6 +107,27 @@ class CutoverIT {
         }
         awaitRebuildState(cluster, "ready");
         assertPreview(cluster, previousGeneration + 1);
+        switchCanary(cluster);
+        stable.changeDocuments(5);
+        load.awaitProgress();
+        rollBackCanary(cluster, previousGeneration + 2);
+        switchCanary(cluster);
+        stable.changeDocuments(5);
+        load.awaitProgress();
+        assertPreview(cluster, previousGeneration + 2);
+
+        for (String index : INDEXES) {
+            cluster.execute(HOME, "POST", "/" + index + "/_rebuild/_rollback", "");
+        }
+        awaitRebuildState(cluster, "active");
+        for (String region : cluster.listRegions()) {
+            JsonNode count = cluster.execute(region, "GET", "/stable/_count", "");
+            assertThat(count.requiredAt("/_replication/generation").asInt()).isEqualTo(previousGeneration + 4);
+            assertThat(count.requiredAt("/_shards/total").asInt()).isGreaterThan(1);
+        }
+    }
+
+    private static void switchCanary(TestCluster cluster) throws IOException {
         for (String index : INDEXES) {
             cluster.execute(HOME, "POST", "/" + index + "/_rebuild/_cutover?region=" + REMOTE, "");
         }
@@ -117,17 +138,16 @@ class CutoverIT {
                                     .asInt()
                             == 1);
         }
-        stable.changeDocuments(5);
-        load.awaitProgress();
-        assertPreview(cluster, previousGeneration);
+    }
 
+    private static void rollBackCanary(TestCluster cluster, int expectedGeneration) throws IOException {
         for (String index : INDEXES) {
-            cluster.execute(HOME, "POST", "/" + index + "/_rebuild/_rollback", "");
-        }
-        awaitRebuildState(cluster, "active");
-        for (String region : cluster.listRegions()) {
-            JsonNode count = cluster.execute(region, "GET", "/stable/_count", "");
-            assertThat(count.requiredAt("/_replication/generation").asInt()).isEqualTo(previousGeneration + 2);
+            JsonNode result =
+                    cluster.executeWithRetries(HOME, "POST", "/" + index + "/_rebuild/_rollback?region=" + REMOTE, "");
+            assertThat(result.required("generation").asInt()).isEqualTo(expectedGeneration);
+            cluster.executeWithRetries(REMOTE, "POST", "/" + index + "/_refresh", "");
+            JsonNode count = cluster.executeWithRetries(REMOTE, "GET", "/" + index + "/_count", "");
+            assertThat(count.requiredAt("/_replication/generation").asInt()).isEqualTo(expectedGeneration);
             assertThat(count.requiredAt("/_shards/total").asInt()).isGreaterThan(1);
         }
     }

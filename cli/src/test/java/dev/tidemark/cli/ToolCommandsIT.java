@@ -104,7 +104,9 @@ class ToolCommandsIT {
         runCommand(0, "rebuild --index items --cutover manual --no-wait", url);
         assertThat(runCommand(0, "rebuild --index items --abort", url)).contains("aborted");
         runCommand(0, "rebuild --index items --shards 1 --keep-previous 10m", url);
-        assertThat(runCommand(0, "rebuild --index items --rollback", url)).contains("generation 6 is active");
+        assertThat(runCommand(0, "rebuild --index items --rollback " + REMOTE, url))
+                .contains("generation 6 is active in " + REMOTE);
+        assertThat(runCommand(0, "rebuild --index items --rollback", url)).contains("generation 8 is active");
         assertThat(cluster.execute(REMOTE, "GET", "/items/_count", "")
                         .requiredAt("/_shards/total")
                         .asInt())

@@ -24,10 +24,11 @@ final class IndexAdmin {
     private final boolean allowRecreate;
     private final AtomicInteger requestCount = new AtomicInteger();
 
-    /** These three are confined to the thread that calls {@link #advanceRebuild}. */
+    /** These four are confined to the thread that calls {@link #advanceRebuild}. */
     private final SplittableRandom random;
 
     private int layout;
+    private int rollbackCount;
 
     /** The latest generation that is known to have replaced the one just before it. */
     private long reversibleGeneration;
@@ -83,7 +84,16 @@ final class IndexAdmin {
     }
 
     private boolean tryRollBack() {
-        long generation = fetchJson("POST", path + "/_rebuild/_rollback", "")
+        // Every second attempt first names one region.
+        rollbackCount++;
+        return (rollbackCount % 2 == 0
+                        && requestRollback("?region="
+                                + RestRequest.encodeSegment(selectGateway().region())))
+                || requestRollback("");
+    }
+
+    private boolean requestRollback(String query) {
+        long generation = fetchJson("POST", path + "/_rebuild/_rollback" + query, "")
                 .path("generation")
                 .asLong(0);
         Integer restoredLayout = recorder.layoutsByGeneration.get(generation - 2);
