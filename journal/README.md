@@ -88,6 +88,8 @@ checkout, each entry's harnesses and the patches of its rejected designs are bes
 | [fault-campaign](fault-campaign.md) | Faults under load on separate machines |
 | [simulation](simulation.md), [simulation-routes](simulation-routes.md) | The whole-cluster simulation, and its failing seeds |
 | [generated-differential](generated-differential.md) | Generated comparisons with OpenSearch |
+| [release-comparison](release-comparison.md) | The defects of 0.1.0, on running clusters of both builds |
+| [mixed-versions](mixed-versions.md) | Testing a rolling upgrade |
 | [test-changes](test-changes.md) | Each changed fault test, and whether it is as strict |
 | [design-review](design-review.md) | Independent readings of the code |
 | [ci](ci.md) | Running every test on one machine |

@@ -1,7 +1,7 @@
 # The cost of idle shards and nodes
 
 2027-01-08. **Decision:** an idle shard keeps its own subscription, but passes a tick on the event loop without touching Lucene. Reports and
-polls are spaced by the count of replicas.
+polls are spaced by the count of replicas. [idle-timers.patch](idle-timers.patch) saves an idle node 30%, and is not applied yet.
 
 ## The problem
 Beside 100 writes/s to one index, 150 empty indexes raised a node from 1.0 to 2.1 cores. The guess was the snapshot that each replica
@@ -28,7 +28,33 @@ were not measured one by one.
 | Of that, the index loop and the read point's loop | 0.21, 0.23 | 0.08, 0.06 |
 | Without the writes | 0.37 | 0.24 |
 
+## Idle timers
+The patch stops or slows the timers that detect no failure, after a second without work.
+[idle-cpu.py](idle-cpu.py) sums the kernel's counters by thread name. Both builds ran at the same time, each as one local region of three nodes with the default
+timers, on the same three cores of a loaded machine, without the optimizing compiler. The table has medians of three windows of 15 s.
+
+| change | threads | millicores per node | wake-ups/s |
+| --- | --- | --- | --- |
+| An idle leader appends a barrier every 100 ms instead of 20, which adds up to 80 ms to `lag_ms` | Ratis and gRPC | 167 to 84 | 630 to 310 |
+| An idle publisher's timer runs every 100 ms instead of 10, and sends a shard 2 heartbeats a second instead of 10 | `relay`, `log` | 50 to 33 | 270 to 130 |
+| The hedge timer runs only while reads do | `gateway` | 8 to 2.5 | 69 to 14 |
+| All | All | 395, 339, 391 to 271, 242, 275 | 1,680 to 1,110 |
+
+A second pair of clusters gave 487, 387, 406 and 337, 269, 272. With 20 empty replicas on each node it gave 470, 471, 496 and 351, 327, 340: about 3.3 millicores per
+replica in both builds. So we were wrong to expect a gain there from the fewer heartbeats. The largest increase is on the index loop, which reports and updates every replica
+ten times a second. A run with 100 indexes saturated the cores, and is omitted.
+
+**Why it is not applied.** It changes the schedule of every simulated seed, and seed 126 of the first 150 then fails: `CommitCopy.cancelCopy` deletes a copied commit, which the
+durability checker takes for the replica's last one. The patch does not touch that code, and the index was being deleted, but we have not established whether the product or the checker is wrong.
+Apply it once that is settled and all seeds of the build pass.
+
 ## What remains
-An idle node is far above 0.03 cores. It wakes about 1,500 times a second, in a flat profile: heartbeats, polls of sources, a credit per
-subscription, and on log nodes a Raft barrier for every probe of the commit position. Those intervals set the failover time and the bound on
-`lag_ms`, so they would have to lengthen while there are no requests. That was not built. An idle shard also still rewrites its state file every 5 s.
+With the patch, an idle node is still about nine times above the goal of 0.03 cores, and an empty replica three times above 0.001.
+
+| cause | share | why it stays |
+| --- | --- | --- |
+| Raft's heartbeats, and ten barriers a second | 31% | They set the election timeout and the bound on `lag_ms`. |
+| The control connections: a ping every 30 ms, and the messages below | 23% | They set the time until requests avoid a dead node. |
+| Status polls, replica reports and exchanges of the read point, every 100 ms | 26% | They set the failover time of relays and index nodes. |
+
+Those intervals would have to lengthen while there are no requests, so that the first request after a failure waits longer. That was not built. `timer_scale` makes the same trade by hand.

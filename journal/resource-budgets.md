@@ -47,3 +47,17 @@ while seven finished replicas of the new generation kept their files. Three rule
 
 The same load then ran for 170 s with at most 13,400 mappings. But on a saturated machine the node fell over 30 s behind. Its relay probed each of the 900
 subscriptions every 15 ms while a tick was unacknowledged, which filled the node's inbound queue: 2.6 million messages were dropped. Those probes now back off.
+
+## Small flushes
+That load still fell 60 s behind, and a `_refresh` after 180 s got 504. We had blamed the saturated machine. A thread dump showed 148 flush threads and 48 merge threads.
+69 of them were closing a mapped file, which needs a handshake with every thread, and most others, like the live threads, were stopped at an allocation. We read that as a
+collection waiting behind the handshakes. Each shard flushed about three documents every 10 s, and nothing bounded how many did so at once.
+
+Now at most four buffers under 1 MB are flushed at a time, and the others wait for a later tick. Larger buffers are unaffected.
+
+| one run each, on 11 oversubscribed cores | lag, sampled every 20 s | mappings | `_refresh` |
+| --- | --- | --- | --- |
+| Before | 18 to 61 s | 13,800 | 504 after 30 s |
+| After | 4 to 16 s | 9,800 | 0.6 s, with all 54,000 documents |
+
+In the second run the node's event loops waited six to seven times as long for a CPU as they ran, so the remaining lag says little. The load was not run on a quiet machine.
