@@ -31,8 +31,8 @@ Each row is one run, on three oversubscribed cores without the optimizing compil
 | A manual cutover at home; a cut; a later rebuild is aborted; the cut heals | The other region switches unasked | It stays for the 30 s observed, and switches on request |
 | 1 MB of 255-letter words in 32 `edge_ngram` fields | 201; both holders run out of memory | Started on that data directory, it replays the record, stores it unindexed, and serves a later write |
 | 60,000 empty buckets with 1,000 `stats` | No response in 60 s, in three runs. In the third, the gateway then ran out of memory. | 400 in 2.5 s |
-| 256 such histograms in one `_msearch` | No response in 60 s, but sent to the gateway that the previous request had stalled | 413 in 1.5 s |
-| A sub-aggregation name of 40,000 characters | Not run | 400 in 0.6 s |
+| 256 such histograms in one `_msearch` | Sent alone, the gateway runs out of memory after 32 s | 413 in 1.5 s |
+| A sub-aggregation name of 40,000 characters | Sent alone, the gateway runs out of memory after 7 s | 400 in 0.6 s |
 | A log node is drained, removed at `safe_to_stop`, and killed with the leader | In the second attempt, no write is saved for the 45 s observed | Saves in three of three attempts |
 | Every `host` changes | Red, and no log line names an address | Exit code 1, with both addresses. A node that was killed before its first gossip round only logs that error. |
 | The certificates expire | Green before and after, and no log line | Warnings before; yellow after |
