@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The traffic of one audit, on a new index, from its creation to the final reads. */
 final class AuditSession implements AutoCloseable {
     private static final int FINAL_READ_CONCURRENCY = 64;
+    private static final long REGION_ROLLBACK_INTERVAL_SECONDS = 2;
 
     final Recorder recorder = new Recorder();
     final IndexAdmin admin;
@@ -35,7 +36,7 @@ final class AuditSession implements AutoCloseable {
     private final Workload workload;
     private final ReadClient readClient = new ReadClient(recorder, index);
     private final Traffic traffic;
-    private final ScheduledExecutorService rebuildScheduler = Executors.newSingleThreadScheduledExecutor();
+    private final ScheduledExecutorService rebuildScheduler = Executors.newScheduledThreadPool(2);
 
     /** Creates the index, and returns once every gateway serves it. */
     AuditSession(RestClient client, List<URI> urls, AuditOptions options) throws IOException, InterruptedException {
@@ -57,6 +58,7 @@ final class AuditSession implements AutoCloseable {
                 new WriteClient(recorder, index),
                 readClient,
                 new SnapshotClient(recorder, readClient, alias),
+                new RepeatClient(recorder, readClient),
                 options.seed + 2);
     }
 
@@ -85,6 +87,8 @@ final class AuditSession implements AutoCloseable {
         if (intervalNanos > 0) {
             var _ = rebuildScheduler.scheduleWithFixedDelay(
                     admin::advanceRebuild, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+            var _ = rebuildScheduler.scheduleWithFixedDelay(
+                    admin::advanceRegionRollback, 0, REGION_ROLLBACK_INTERVAL_SECONDS, TimeUnit.SECONDS);
         }
     }
 

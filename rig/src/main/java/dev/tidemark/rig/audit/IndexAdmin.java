@@ -5,7 +5,10 @@ import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,14 +27,19 @@ final class IndexAdmin {
     private final boolean allowRecreate;
     private final AtomicInteger requestCount = new AtomicInteger();
 
-    /** These four are confined to the thread that calls {@link #advanceRebuild}. */
+    /** These two are confined to the thread that calls {@link #advanceRebuild}. */
     private final SplittableRandom random;
 
     private int layout;
     private int rollbackCount;
 
-    /** The latest generation that is known to have replaced the one just before it. */
-    private long reversibleGeneration;
+    /** The generations that are known to have replaced the one just before them. */
+    private final Set<Long> reversibleGenerations = ConcurrentHashMap.newKeySet();
+
+    /** These two are confined to the thread that calls {@link #advanceRegionRollback}. */
+    private @Nullable String rolledBackRegion;
+
+    private long renumberedTargetGeneration;
 
     IndexAdmin(Recorder recorder, List<Gateway> gateways, String index, boolean allowRecreate, long seed) {
         this.recorder = recorder;
@@ -74,7 +82,7 @@ final class IndexAdmin {
             recorder.layoutsByGeneration.put(generation, layout);
             if (previous.path("state").asString("").equals("active")
                     && previous.path("generation").asLong() == generation - 1) {
-                reversibleGeneration = generation;
+                reversibleGenerations.add(generation);
             }
         } else if (random.nextInt(4) == 0) {
             fetchJson("DELETE", path + "/_rebuild", "");
@@ -96,11 +104,64 @@ final class IndexAdmin {
         long generation = fetchJson("POST", path + "/_rebuild/_rollback" + query, "")
                 .path("generation")
                 .asLong(0);
-        Integer restoredLayout = recorder.layoutsByGeneration.get(generation - 2);
-        if (generation == reversibleGeneration + 1 && restoredLayout != null) {
-            recorder.layoutsByGeneration.put(generation, restoredLayout);
-        }
+        recordRestoredLayout(generation);
         return generation > 0;
+    }
+
+    /** Rolls back one region that has switched, at most once for each rebuild. The next call lets it switch again. */
+    void advanceRegionRollback() {
+        if (rolledBackRegion != null) {
+            JsonNode result = fetchJson("POST", path + "/_rebuild/_cutover?region=" + rolledBackRegion, "");
+            if (result.has("acknowledged") || result.path("status").asInt(0) == 409) {
+                rolledBackRegion = null;
+            }
+            return;
+        }
+        JsonNode rebuild = fetchJson("GET", path + "/_rebuild", "");
+        long targetGeneration = rebuild.path("generation").asLong(0);
+        List<String> switchedRegions = rebuild.path("regions")
+                .propertyStream()
+                .filter(region -> region.getValue().path("state").asString("").equals("active"))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (targetGeneration > renumberedTargetGeneration && !switchedRegions.isEmpty()) {
+            rollBackRegion(
+                    switchedRegions.get(Math.floorMod(requestCount.get(), switchedRegions.size())), targetGeneration);
+        }
+    }
+
+    private void rollBackRegion(String region, long targetGeneration) {
+        JsonNode result = fetchJson("POST", path + "/_rebuild/_rollback?region=" + region, "");
+        int status = result.path("status").asInt(0);
+        recorder.checkNow(Promise.RESPONSE_FORMAT, status != 400 && status != 500, "a rollback returned " + result);
+        if (status != 409) {
+            rolledBackRegion = region;
+        }
+        if (result.has("generation")) {
+            long generation = result.path("generation").asLong();
+            recorder.checkNow(
+                    Promise.REGION_ROLLBACK,
+                    generation > targetGeneration,
+                    "the rollback of " + region + " from generation " + targetGeneration + " returned " + result);
+            renumberedTargetGeneration = generation + 1;
+            recordRestoredLayout(generation);
+            copyLayout(generation - 1, renumberedTargetGeneration);
+            reversibleGenerations.add(renumberedTargetGeneration);
+        }
+    }
+
+    /** Records the layout of the {@code generation} that a rollback returned, if it is known. */
+    private void recordRestoredLayout(long generation) {
+        if (reversibleGenerations.contains(generation - 1)) {
+            copyLayout(generation - 2, generation);
+        }
+    }
+
+    private void copyLayout(long fromGeneration, long toGeneration) {
+        Integer knownLayout = recorder.layoutsByGeneration.get(fromGeneration);
+        if (knownLayout != null) {
+            recorder.layoutsByGeneration.put(toGeneration, knownLayout);
+        }
     }
 
     @Nullable

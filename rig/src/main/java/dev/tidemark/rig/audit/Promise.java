@@ -21,6 +21,8 @@ public enum Promise {
     REFRESH("refresh makes writes searchable"),
     GENERATION_ORDER("P5 the generation never decreases"),
     ONE_GENERATION("P5 one generation answers a search"),
+    EXACT_PREVIEW("P5 a preview has its own layout and the same documents"),
+    REGION_ROLLBACK("P5 the rollback of a region raises its generation"),
     RESPONSE_FORMAT("statuses, labels and sources are as documented"),
     RECOVERY("nodes stay up, and recover unattended"),
     CONVERGENCE("regions converge, rebuilds end, verify is clean");

@@ -36,24 +36,37 @@ final class ReadClient {
     }
 
     Read sendRead(Gateway gateway, Query query) {
-        Exchange exchange = recorder.sendRequest(gateway, createRequest(query).withTimeout(TIMEOUT));
+        Exchange exchange =
+                recorder.sendRequest(gateway, createRequest(query, Read.NONE).withTimeout(TIMEOUT));
         return recordRead(query, exchange, List.of());
+    }
+
+    /** The result is not recorded, because a preview is outside the order of generations, and may get 404. */
+    Read sendPreview(Gateway gateway, Query query, long generation) {
+        Exchange exchange =
+                recorder.sendRequest(gateway, createRequest(query, generation).withTimeout(TIMEOUT));
+        return exchange.call().status() == 404
+                ? new Read(query, exchange.call(), null, Content.EMPTY, "")
+                : parseExchange(query, exchange, List.of(), true);
     }
 
     /** Records a read that took effect during the call of {@code exchange}. {@code laterHits} are those of further pages. */
     Read recordRead(Query query, Exchange exchange, List<JsonNode> laterHits) {
-        Read read = parseExchange(query, exchange, laterHits);
+        Read read = parseExchange(query, exchange, laterHits, false);
         recorder.reads.add(read);
         return read;
     }
 
-    private RestRequest createRequest(Query query) {
+    private RestRequest createRequest(Query query, long previewGeneration) {
         StringJoiner parameters = new StringJoiner("&", "?", "").setEmptyValue("");
         if (query.minWatermark() != Read.NONE) {
             parameters.add("min_watermark=" + query.minWatermark());
         }
         if (query.maxLagMillis() != Read.NONE) {
             parameters.add("max_lag=" + query.maxLagMillis() + "ms");
+        }
+        if (previewGeneration != Read.NONE) {
+            parameters.add("generation=" + previewGeneration);
         }
         int firstDocument = getFirstDocument(query);
         String prefix = "/" + index;
@@ -92,7 +105,7 @@ final class ReadClient {
                 true);
     }
 
-    private Read parseExchange(Query query, Exchange exchange, List<JsonNode> laterHits) {
+    private Read parseExchange(Query query, Exchange exchange, List<JsonNode> laterHits, boolean preview) {
         Call call = exchange.call();
         RestResponse response = exchange.response();
         Read failed = new Read(query, call, null, Content.EMPTY, "");
@@ -106,6 +119,7 @@ final class ReadClient {
             JsonNode body = response.parseJson();
             laterHits.forEach(hit -> body.withArray("/hits/hits").add(hit));
             Label label = parseLabel(call, response, body.required("_replication"));
+            requireEqual("preview", body.at("/_replication/preview").asBoolean(false), preview);
             Content content = call.status() == 412 ? Content.EMPTY : parseContent(query, call.status(), body);
             recorder.findings.check(Promise.RESPONSE_FORMAT, true, String::new);
             return new Read(query, call, label, content, "");

@@ -61,10 +61,14 @@ final class SnapshotClient {
             }
             long generation = body.at("/responses/0/_replication/generation").asLong(0);
             if (generation > 0) {
-                comparePreview(
-                        gateway, generation > 1 && Long.bitCount(number) % 2 == 0 ? generation - 1 : generation + 1);
+                comparePreview(gateway, selectPreviewGeneration(generation, number));
             }
         });
+    }
+
+    /** Returns a generation adjacent to {@code generation}. Unlike a parity, the choice has no period in {@code requestNumber}. */
+    static long selectPreviewGeneration(long generation, long requestNumber) {
+        return generation > 1 && Long.bitCount(requestNumber) % 2 == 0 ? generation - 1 : generation + 1;
     }
 
     private void comparePreview(Gateway gateway, long generation) {

@@ -21,6 +21,7 @@ final class Traffic {
     private static final int BULK_SIZE = 9;
     private static final int READS_PER_COMPARISON = 10;
     private static final int READS_PER_POINT_IN_TIME = 60;
+    private static final int READS_PER_BURST = 100;
     private static final Duration PAGE_DELAY = Duration.ofMillis(700);
 
     /** One request in four is a bulk. */
@@ -34,6 +35,7 @@ final class Traffic {
     private final WriteClient writeClient;
     private final ReadClient readClient;
     private final SnapshotClient snapshotClient;
+    private final RepeatClient repeatClient;
 
     /** Confined to the write scheduler's thread. */
     private final SplittableRandom random;
@@ -43,11 +45,13 @@ final class Traffic {
             WriteClient writeClient,
             ReadClient readClient,
             SnapshotClient snapshotClient,
+            RepeatClient repeatClient,
             long seed) {
         this.workload = workload;
         this.writeClient = writeClient;
         this.readClient = readClient;
         this.snapshotClient = snapshotClient;
+        this.repeatClient = repeatClient;
         random = new SplittableRandom(seed);
     }
 
@@ -98,6 +102,9 @@ final class Traffic {
                     snapshotClient.readScroll(gateway, peer, workload.getNewestGroup(), PAGE_DELAY);
                 },
                 readIntervalNanos * READS_PER_POINT_IN_TIME);
+        scheduler.accept(
+                () -> repeatClient.sendBurst(List.of(gateway, peer), workload.getNewestGroup()),
+                readIntervalNanos * READS_PER_BURST);
     }
 
     /** Returns once every write has a result or has timed out. Idempotent. */

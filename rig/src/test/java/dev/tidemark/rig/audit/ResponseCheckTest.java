@@ -13,6 +13,9 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Plants defects in the responses of a mock gateway, for the checks that are made while recording. */
 class ResponseCheckTest {
     private static final Read.Query SEARCH = new Read.Query(Read.Kind.SEARCH, 0, 0, Read.NONE, Read.NONE);
+    private static final String ROLLBACK_REQUEST = "POST /items/_rebuild/_rollback?region=eu";
     private static final String SEARCH_RESPONSE = """
             {"hits": {"total": {"value": 1}, "hits": [{"_id": "3", "_score": 4.0, "_version": 2, "_seq_no": 9,
               "_source": %s}]}, "aggregations": {"tokens": {"count": 1, "sum": 7.0}},
@@ -34,6 +38,8 @@ class ResponseCheckTest {
     private Gateway gateway;
     private volatile int status = 200;
     private volatile String body = "";
+    private final Map<String, String> bodiesByRequestLine = new ConcurrentHashMap<>();
+    private final List<String> requestLines = new CopyOnWriteArrayList<>();
 
     @BeforeEach
     void startServer() throws IOException {
@@ -41,12 +47,17 @@ class ResponseCheckTest {
         server.createContext("/", exchange -> {
             try (exchange) {
                 exchange.getRequestBody().readAllBytes();
+                String requestLine = exchange.getRequestMethod() + " " + exchange.getRequestURI();
+                requestLines.add(requestLine);
                 exchange.getResponseHeaders().add("X-Tidemark-Watermark", "9");
                 exchange.getResponseHeaders().add("X-Tidemark-Generation", "1");
                 exchange.getResponseHeaders().add("X-Tidemark-Lag-Ms", "5");
                 exchange.getResponseHeaders().add("X-Tidemark-Stale", "false");
                 exchange.sendResponseHeaders(status, 0);
-                exchange.getResponseBody().write(body.getBytes(UTF_8));
+                exchange.getResponseBody()
+                        .write(bodiesByRequestLine
+                                .getOrDefault(requestLine, body)
+                                .getBytes(UTF_8));
             }
         });
         server.start();
@@ -118,6 +129,43 @@ class ResponseCheckTest {
         assertThat(createAdmin().findUnhealthyGateway()).contains("not green");
         assertThat(createAdmin().findUnfinishedRebuild()).contains("has not ended");
         assertThat(createAdmin().findVerifyProblem(Duration.ofSeconds(30))).contains("not clean");
+    }
+
+    @Test
+    void rollsBackARegionOnceAndRecordsBothLayouts() {
+        recorder.layoutsByGeneration.put(1L, 0);
+        IndexAdmin admin = createAdmin();
+        bodiesByRequestLine.put("GET /items/_rebuild", formatActiveRebuild(1));
+        bodiesByRequestLine.put("POST /items/_rebuild", "{\"generation\": 2}");
+        bodiesByRequestLine.put(ROLLBACK_REQUEST, "{\"generation\": 3}");
+        body = "{\"acknowledged\": true}";
+        admin.advanceRebuild();
+        bodiesByRequestLine.put("GET /items/_rebuild", formatActiveRebuild(2));
+        requestLines.clear();
+
+        admin.advanceRegionRollback();
+        bodiesByRequestLine.put("GET /items/_rebuild", formatActiveRebuild(4));
+        admin.advanceRegionRollback();
+        admin.advanceRegionRollback();
+
+        assertThat(recorder.layoutsByGeneration).isEqualTo(Map.of(1L, 0, 2L, 1, 3L, 0, 4L, 1));
+        assertThat(requestLines)
+                .filteredOn(request -> request.startsWith("POST"))
+                .containsExactly(ROLLBACK_REQUEST, "POST /items/_rebuild/_cutover?region=eu");
+        assertViolations();
+    }
+
+    @Test
+    void reportsARegionRollbackToALowerGeneration() {
+        body = formatActiveRebuild(2);
+        bodiesByRequestLine.put(ROLLBACK_REQUEST, "{\"generation\": 1}");
+        createAdmin().advanceRegionRollback();
+        assertViolations(Promise.REGION_ROLLBACK);
+    }
+
+    private static String formatActiveRebuild(int generation) {
+        return """
+                {"generation": %s, "state": "active", "regions": {"eu": {"state": "active"}}}""".formatted(generation);
     }
 
     private IndexAdmin createAdmin() {

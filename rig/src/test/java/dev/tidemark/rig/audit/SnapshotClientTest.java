@@ -12,8 +12,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,7 +46,15 @@ class SnapshotClientTest {
             "first_page",
             createPage(1, 4),
             "last_page",
-            createPage(5, 5)));
+            createPage(5, 5),
+            "burst_repeat",
+            createPage(1, 5),
+            "burst_preview",
+            createPage(1, 5)
+                    .replace("\"generation\": 1", "\"generation\": 2, \"preview\": true")
+                    .replace("\"_score\": 1.0", "\"_score\": 2.0")));
+
+    private final AtomicBoolean burstStarted = new AtomicBoolean();
 
     @Test
     void acceptsValidAnswers() throws IOException {
@@ -80,7 +91,50 @@ class SnapshotClientTest {
                 .containsExactly(expected);
     }
 
+    @Test
+    void acceptsAValidBurst() throws IOException {
+        Findings findings = runBurst();
+
+        assertThat(findings.listViolatedTallies()).isEmpty();
+        assertThat(findings.getTally(Promise.EXACT_PREVIEW).checkCount()).isEqualTo(8);
+        assertThat(findings.getTally(Promise.EXACT_DOCUMENTS).checkCount()).isEqualTo(6 * AuditIndex.GROUP_SIZE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            burst_repeat  | "_seq_no": 5    | "_seq_no": 11                  | EXACT_DOCUMENTS EXACT_PREVIEW
+            burst_repeat  | "_score": 1.0   | "_score": 2.0                  | ONE_GENERATION
+            burst_repeat  | "stale": true   | "stale": true, "preview": true | RESPONSE_FORMAT
+            burst_preview | "preview": true | "preview": false               | RESPONSE_FORMAT
+            burst_preview | "_score": 2.0   | "_score": 1.0                  | EXACT_PREVIEW
+            burst_preview | "_version": 1   | "_version": 2                  | EXACT_PREVIEW
+            """)
+    void reportsThePlantedDefectInABurst(String response, String validText, String defectiveText, String expected)
+            throws IOException {
+        responses.put(response, responses.get(response).replace(validText, defectiveText));
+
+        assertThat(runBurst().listViolatedTallies())
+                .extracting(tally -> tally.promise().name())
+                .containsExactly(expected.split(" ", -1));
+    }
+
+    private Findings runBurst() throws IOException {
+        return runClient((recorder, gateway) -> {
+            recorder.layoutsByGeneration.putAll(Map.of(1L, 0, 2L, 1));
+            new RepeatClient(recorder, new ReadClient(recorder, "burst")).sendBurst(List.of(gateway), 0);
+        });
+    }
+
     private Findings runAudit() throws IOException {
+        return runClient((recorder, gateway) -> {
+            SnapshotClient snapshots = new SnapshotClient(recorder, new ReadClient(recorder, "items"), "items");
+            snapshots.compareSearches(gateway);
+            snapshots.readPointInTime(gateway, gateway, 0, Duration.ZERO);
+            snapshots.readScroll(gateway, gateway, 0, Duration.ZERO);
+        });
+    }
+
+    private Findings runClient(BiConsumer<Recorder, Gateway> requestSender) throws IOException {
         Recorder recorder = new Recorder();
         for (int document = 1; document <= 5; document++) {
             Operation operation = new Operation(document, document, Operation.Kind.INDEX, 0);
@@ -89,11 +143,7 @@ class SnapshotClientTest {
         HttpServer server = startServer();
         try (RestClient client = new RestClient(1, Credentials.NONE)) {
             URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-            Gateway gateway = new Gateway("eu", url.toString(), client.openTarget(url));
-            SnapshotClient snapshots = new SnapshotClient(recorder, new ReadClient(recorder, "items"), "items");
-            snapshots.compareSearches(gateway);
-            snapshots.readPointInTime(gateway, gateway, 0, Duration.ZERO);
-            snapshots.readScroll(gateway, gateway, 0, Duration.ZERO);
+            requestSender.accept(recorder, new Gateway("eu", url.toString(), client.openTarget(url)));
         } finally {
             server.stop(0);
         }
@@ -106,7 +156,8 @@ class SnapshotClientTest {
             try (exchange) {
                 String request = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
                 exchange.getResponseHeaders().add("X-Tidemark-Watermark", "9");
-                exchange.getResponseHeaders().add("X-Tidemark-Generation", "1");
+                boolean preview = "generation=2".equals(exchange.getRequestURI().getQuery());
+                exchange.getResponseHeaders().add("X-Tidemark-Generation", preview ? "2" : "1");
                 exchange.getResponseHeaders().add("X-Tidemark-Stale", "true");
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody()
@@ -125,6 +176,10 @@ class SnapshotClientTest {
             case "/items/_search/point_in_time" -> responses.get("opening");
             case "/_search" -> responses.get(request.contains("colors") ? "point_ranked" : "point_group");
             case "/_search/scroll" -> responses.get("last_page");
+            case "/burst/_search" ->
+                burstStarted.getAndSet(true)
+                        ? responses.get(uri.getQuery() == null ? "burst_repeat" : "burst_preview")
+                        : createPage(1, 5);
             default -> "{}";
         };
     }
