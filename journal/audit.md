@@ -114,3 +114,22 @@ with dry run, preview and rollback, and the loss of all home disks with export, 
 recognized a relative date by the text `"now` in the JSON, but `simple_query_string` also evaluates `(now/m)`. On a running
 cluster, the hits moved to the next minute while the buckets kept the previous one. The parser now reports whether it
 evaluated `now`, and the parsed query and filters then become part of the key.
+
+## Reused responses, and the rollback of one region
+2027-01-08. Another model that wrote none of the code compared the manual's promises with the checks.
+
+| promise | in the audit |
+| --- | --- |
+| A reused response equals an executed one | Before, only by chance. **Now** bursts of one search, 4 ms apart, which enter the history. Sending them in sequence would miss the tick from a distant auditor. They add a tenth to the reads. |
+| A preview comes from its own generation | Before, only its label and facets, so the serving generation's response would have passed. **Now** the layout of its hits, their states, and the flag `preview`. |
+| One region's rollback renumbers both layouts | **Now** once for each rebuild that retains a generation. Both new numbers are mapped to their layouts, so the checks of order and layout apply. |
+| That region waits for the next cutover | No. An earlier cutover request with an unknown outcome may arrive at any time, so the check would report correct runs. |
+| Roles of API keys; `PUT _mapping`; fields that are not indexed | No. The audit has one key, and changes its layout only by rebuilds. |
+
+`SnapshotClientTest` and `ResponseCheckTest` plant seven more defects.
+
+| run: two regions, 200 writes/s, six cores | episodes | checks of previews; rollbacks of a region | violations |
+| --- | --- | --- | --- |
+| Seed 21, on cores that other clusters also used | 6 | 358; 1 | 101 writes over the lag limit, up to 4.8 s; no wrong answer |
+| `AuditIT`, both cases | 4 | 145; 1 | 0 |
+| Seed 22, TLS, without the optimizing compiler; over 5,500 responses were reused | 7 | 376; 3 | 0 |
