@@ -27,7 +27,7 @@ final class IndexAdmin {
     private final boolean allowRecreate;
     private final AtomicInteger requestCount = new AtomicInteger();
 
-    /** These two are confined to the thread that calls {@link #advanceRebuild}. */
+    /** These three are confined to the thread that calls {@link #advanceRebuild}. */
     private final SplittableRandom random;
 
     private int layout;
