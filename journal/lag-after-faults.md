@@ -42,7 +42,7 @@ Returning to the leader only after the backlog had ended was tried first. The re
 
 With the leader paused for good, three runs each, alternately, on a busy machine:
 
-| | `d27396d` | run 9's code | now |
+| | `d27396d` | run 9's code | run 10's code |
 | --- | --- | --- | --- |
 | Maximum lag in the next 18 s | 1.6, 1.3, 1.1 s | 1.7, 1.7, and 14.8 s, still growing | 1.7, 0.5, 1.1 s |
 
@@ -92,6 +92,9 @@ The live lane inside a region no longer sets that limit. CUBIC would gain more, 
 had three idle cores and no backlog for them. A node's subscriptions share one connection, on which each could queue 8 MB. One of a generation that does not serve now has a window of 1 MB, and of
 128 KB while its round trip exceeds 300 ms. The relay takes the serving generation from the catalog; it had assumed the oldest, which is wrong while one is retained for a rollback.
 Only a unit test covers that window.
+
+With these changes, three runs each on the link above gave at most 1.1, 1.0 and 1.1 s of lag after a pause of the leader, and 1.3, 0.9 and 1.7 s after a kill, each with one change of parents.
+Six seconds at 70 Mbit/s still gave 7.2 s, with two changes.
 
 ## Not changed
 The alternation of `SATURATED` and `IMPAIRED` followed from positions that advanced in steps of seconds.

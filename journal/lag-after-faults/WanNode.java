@@ -68,7 +68,7 @@ public final class WanNode implements RelayObserver {
         byte[] emptyPayload = RecordCodec.encodeRecords(List.of(), false);
         for (long i = 1; ; i++) {
             channel.setLeader(context.node().name().equals(i * BATCH_NANOS < electionSeconds * 1e9 ? "home-1" : "home-3"));
-            channel.append(history.listBatches().removeFirst());
+            channel.appendBatch(history.listBatches().removeFirst());
             LockSupport.parkNanos(startNanos + i * BATCH_NANOS - System.nanoTime());
             double rampFactor = Math.min(1, Math.pow(i * BATCH_NANOS / 8e9, 2));
             int payloadBytes = 1 + (int) (rampFactor * random.nextExponential() * megabits * BATCH_NANOS / 8e3);
