@@ -219,13 +219,13 @@ final class AnalysisGenerator {
                 "filter",
                 switch (random.nextInt(8)) {
                     case 0, 1 ->
-                        createObject(
+                        addExplicitStopWords(createObject(
                                 "type",
                                 "stop",
                                 "stopwords",
                                 random.maybe(80, createStopWords()),
                                 "ignore_case",
-                                random.maybe(30, true));
+                                random.maybe(30, true)));
                     case 2 -> createObject("type", "asciifolding", "preserve_original", random.maybe(70, true));
                     case 3 ->
                         createObject(
@@ -305,6 +305,11 @@ final class AnalysisGenerator {
                                 random.maybe(30, false)),
                         createObject("type", "pattern_replace", "pattern", "([aeiou])\\1", "replacement", "$1"),
                         createObject("type", "unique", "only_on_same_position", true)));
+    }
+
+    /** OpenSearch does not apply {@code ignore_case} to its default words. */
+    private static ObjectNode addExplicitStopWords(ObjectNode filter) {
+        return filter.has("ignore_case") && !filter.has("stopwords") ? filter.put("stopwords", "_english_") : filter;
     }
 
     private Object createStopWords() {

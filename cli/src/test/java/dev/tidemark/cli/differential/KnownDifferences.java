@@ -122,7 +122,8 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 .request()
                 .toString()
                 .replace("\"match_phrase\"", "\"match\"")
-                .replace("\"phrase\"", "\"best_fields\"");
+                .replace("\"phrase\"", "\"best_fields\"")
+                .replaceAll("\\\\\"(~\\d)?", "");
         return ResponseComparison.findDifference(
                         "",
                         searcher.apply((ObjectNode) Json.MAPPER.readTree(words)).expected(),
@@ -322,12 +323,19 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         return Set.copyOf(clauses).size() < clauses.size();
     }
 
-    /** Returns whether {@code search} has a fuzzy {@code match} on a field whose analyzer has an n-gram tokenizer or filter. */
+    /** Returns whether {@code search} has a fuzzy {@code match} on a field whose search analyzer has an n-gram tokenizer or filter. */
     private boolean expandsNGrams(ObjectNode search) {
         JsonNode analysis = index.getAnalysis().getAnalysis();
         return index.listFields(field -> search.findPath(field.name()).has("fuzziness")).stream()
                 .map(field -> analysis.path("analyzer")
-                        .path(field.definition().path("analyzer").asString("default")))
+                        .path(field.definition()
+                                .path("search_analyzer")
+                                .asString(
+                                        analysis.path("analyzer").has("default_search")
+                                                ? "default_search"
+                                                : field.definition()
+                                                        .path("analyzer")
+                                                        .asString("default"))))
                 .flatMap(analyzer -> Stream.concat(
                         Stream.of(analysis.path("tokenizer")
                                 .path(analyzer.path("tokenizer").asString(""))),
