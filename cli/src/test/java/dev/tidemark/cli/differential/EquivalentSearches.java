@@ -103,7 +103,7 @@ final class EquivalentSearches {
         }
         List<ObjectNode> wordQueries = new ArrayList<>();
         if ((query.has("match") || query.has("multi_match")) && query.findParent("fuzziness") != null) {
-            for (String word : query.findPath("query").asString().split("[\\s-]+", -1)) {
+            for (String word : query.findPath("query").asString().split("[\\s/-]+", -1)) {
                 wordQueries.add(query.deepCopy());
                 wordQueries.getLast().findParent("fuzziness").put("query", word);
             }

@@ -164,6 +164,15 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 && agreesWithEquivalent(responses, EquivalentSearches.disableCrossFieldPhrases(responses.request()))) {
             return Optional.of("multi-word synonym in cross_fields without positions");
         }
+        if (responses.request().findValues("multi_match").stream().anyMatch(query -> !query.has("fields"))
+                && !index.listFields(field -> field.hasType("text") && !field.isIndexed())
+                        .isEmpty()
+                && agreesWithoutKey(responses.request(), "zero_terms_query")) {
+            return Optional.of("pattern that matches an unsearchable field");
+        }
+        if (agreesWithAllSuggestions(responses.request())) {
+            return Optional.of("most frequent suggestions");
+        }
         if (differsOnlyInNegativeFractions(responses)) {
             return Optional.of("negative, fractional epoch_second");
         }
@@ -307,6 +316,13 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 .forEach(parameters -> ((ObjectNode) parameters).put("max_expansions", 1000));
         return !index.isScored()
                 && !copy.equals(search)
+                && searcher.apply(copy).findDifference().isEmpty();
+    }
+
+    private boolean agreesWithAllSuggestions(ObjectNode search) {
+        ObjectNode copy = search.deepCopy();
+        ObjectNode options = copy.withObject("/suggest/spelling/term").put("size", 100);
+        return options.path("sort").asString("").equals("frequency")
                 && searcher.apply(copy).findDifference().isEmpty();
     }
 

@@ -267,4 +267,19 @@ class QueryResultsTest {
             assertThat(searcherUseCount).hasValue(0);
         }
     }
+
+    @Test
+    void addsNoScoreForAnOptionalClauseThatOnlyFilters() throws IOException {
+        try (SmallIndex filtered = new SmallIndex(
+                "'number_of_shards': 1", "'title': {'type': 'text'}", "{'title': 'red coat'}", "{'title': 'hat'}")) {
+            for (String text : List.of("red", "red shoes")) {
+                String clause = "{'bool': {'filter': {'match': {'title': '" + text + "'}}}}";
+                assertThat(filtered.searchScores("{'bool': {'filter': {'bool': {}}, 'should': " + clause + "}}"))
+                        .containsExactly(0, 0);
+                assertThat(filtered.searchIds(
+                                "{'dis_max': {'queries': [{'match': {'title': 'hat'}}, " + clause + "]}}"))
+                        .containsExactly(2, 1);
+            }
+        }
+    }
 }

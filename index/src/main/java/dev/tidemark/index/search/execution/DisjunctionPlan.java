@@ -126,8 +126,8 @@ final class DisjunctionPlan extends Plan {
 
     @Override
     @Nullable
-    BatchScorer openOptionalScorer(CachedSegment segment) throws IOException {
-        return minClauseCount == 1 ? createScorer(segment) : super.openOptionalScorer(segment);
+    BatchScorer createOptionalScorer(CachedSegment segment) throws IOException {
+        return minClauseCount == 1 ? createScorer(segment) : super.createOptionalScorer(segment);
     }
 
     @Override

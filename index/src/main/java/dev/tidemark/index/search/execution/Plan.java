@@ -68,9 +68,13 @@ public abstract class Plan {
                 : createScorer(segment);
     }
 
-    /** Returns a scorer for any documents, which gives 0 to those that do not match; or null if none does. */
+    /** Returns a scorer for any documents, which gives 0 to those that do not match; or null if all get 0. */
+    final @Nullable BatchScorer openOptionalScorer(CachedSegment segment) throws IOException {
+        return constantScore == 0 ? null : createOptionalScorer(segment);
+    }
+
     @Nullable
-    BatchScorer openOptionalScorer(CachedSegment segment) throws IOException {
+    BatchScorer createOptionalScorer(CachedSegment segment) throws IOException {
         Matcher matcher = openMatcher(DocRange.ofSegment(segment), 0, 0);
         if (matcher == null) {
             return null;

@@ -45,7 +45,7 @@ final class SynonymPlan extends Plan {
 
     @Override
     @Nullable
-    BatchScorer openOptionalScorer(CachedSegment segment) throws IOException {
+    BatchScorer createOptionalScorer(CachedSegment segment) throws IOException {
         List<TermPlan.ImpactReader> readers = new ArrayList<>();
         for (TermPlan term : terms) {
             TermPlan.ImpactReader reader = term.openImpacts(segment);

@@ -82,7 +82,7 @@ final class TermPlan extends Plan {
 
     @Override
     @Nullable
-    BatchScorer openOptionalScorer(CachedSegment segment) throws IOException {
+    BatchScorer createOptionalScorer(CachedSegment segment) throws IOException {
         PostingList postings = term.findCachedList(segment);
         if (postings == null) {
             ImpactReader impacts = openImpacts(segment);
