@@ -93,6 +93,20 @@ changed searches, found:
 | OpenSearch's `_analyze` resolves `edge_ngram` and `elision` differently from its analyzers | Not generated |
 | Highlights of a token with its parts; synonyms on a field without an index or without positions | Rules |
 
+## The third long run
+On `8bfcacf6`, the seeds 5000 to 5203 gave 113,745 generated requests, of which 98,743 were searches, and 86,292 bulk items.
+Eight seeds had 18 differences:
+
+| seed | cause | treatment |
+| --- | --- | --- |
+| 5145 | Status 500: an optional clause that only filters was asked for scores | Fixed, with a unit test |
+| 5083 | OpenSearch does not apply `ignore_case` to the default stop words | Not generated |
+| 5119, 5166 | It applies `zero_terms_query` to an unindexed field that `*` selects | Rule |
+| 5159 | It sorts only the most similar suggestions by frequency. With a larger `size`, both agree. | Rule |
+| 5026, 5066, 5125 | Known differences, which their rules missed | Rules extended |
+
+A replay of the seven seeds other than 5145 has no difference. The whole run was not repeated.
+
 ## The time in CI
 The test took 360 to 400 s, and sent most requests one at a time. Twelve threads alone did not help on four busy cores: after 330 s it
 had not reached the generated searches, and each node had used 250 s of CPU. Without the optimizing compiler it took 309 s, with the new
