@@ -66,3 +66,9 @@ It took 16 minutes on 32 cores, and two classes failed. Neither test was changed
 The run took about 27 minutes, partly beside other load. `PlantedDefectTest` searched its seeds on one thread for 200 s, and now searches the same seeds
 in parallel. The linters and the model checks took about three minutes of the critical path, and now run beside the unit tests. We did not overlap anything
 with the tests on real processes, which limit latency.
+
+## An assertion on the order of concurrent items
+`ResponseLimitsTest` demanded that the first of 256 items of a multi-search is answered and the last refused. They run concurrently and share one budget, so it failed
+once on an idle machine. It now demands that each item is either complete or refused with the limit's name, and that both kinds occur.
+
+`bin/test` also compiled every module twice: the second build saw jars where the first had seen class directories. The first now builds the jars.

@@ -38,6 +38,28 @@ What each failure taught:
 - **These machines have almost no cache.** A dependent load in a 4 MB array took 150 to 200 ns on eleven index machines under load, and 16 ns on the twelfth. A call took about 400 µs
   on the former and 83 on the latter. A harness on a quiet machine understates every cache miss.
 
+## A third of the region
+
+`ac1dcc57` ran with the same load on each index node and a third of them: 6.7 million listings in 2 shards, four copies on 4 nodes of 8 cores, 10,000 writes/s,
+and all 45,000 searches/s through 9 gateways. A local rebuild to 4 shards began after 100 s, and the load ended 560 s later.
+
+| | steady | in the rebuild |
+| --- | --- | --- |
+| Failed searches | None of 4.5 million | None in the first 150 s, then 0.22% |
+| Busy index cores, of 32 | 22.9 | 27.0 |
+| Of those: searches; transport; outside the JVM, mostly the tunnel | 12.6; 2.8; 4.3 | 13.0; 2.6; 4.9 |
+| Merges; apply; flushes | 0.5; 1.6; under 0.2 | 2.4; 1.7; 0.5 |
+| Busy cores of gateways and relays | 22.6 | 22.6 |
+
+- **The rebuild took 692 s, and ended only after the load.** Three shards were nearly built by then. The fourth had stood at a fifth: its node's queued searches suspended background work
+  for 68 to 98% of the time, so it fell 2.2 million positions behind. No other node took that shard over, and the gateways did not relieve its node enough.
+- **The bottleneck is the index nodes' CPU.** A node saturates near 7 of 8 cores, and a search thread then waits for a CPU about as long as it runs. That left 0.2 to 0.7 cores for the rebuild.
+- Home, without searches, took 187 s on nine cores. That is the speed from before the rule on the run queue, in one run of another size.
+- The cold region failed 26,000 searches in its first 15 s.
+- **The run has no latencies.** We stopped the machines before `bench` had printed its report. Its first 100 s also had no deletions to merge.
+
+Next to try: give each search a cost at a node that builds, so that routing equalizes the builders' progress and not the queues.
+
 ## The marketplace mix
 
 | commit | offered | result |

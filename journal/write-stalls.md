@@ -23,7 +23,7 @@ A compaction ends by deleting hundreds of megabytes at once. `write-stalls.py` s
 longest sync on an idle machine took 9, 10 and 12 ms, against 2, 2 and 2 with paced steps and 1 without a deletion.
 
 **So the probe shows the mechanism, but a thirtieth of the stall.** An earlier probe with such a result led us to change nothing. The period is the stronger
-evidence, and the cluster's hosts were busy.
+evidence, and the cluster's hosts were busy. No run at 20 million listings has tested the change.
 
 ## Cost
 Obsolete files stay for up to about 20 s longer. When they exceed half of the store, RocksDB deletes further ones at once.
