@@ -2,6 +2,7 @@
 
 2027-01-08. **Decision:** every query is compiled to plans that pass batches of up to 2,048 doc ids between clauses. A clause
 that the planner does not know runs on its own Lucene scorer. Cached postings are outside the heap, on huge pages.
+[search-cost.md](search-cost.md) deletes the sketches, and skips the rewriting of simple queries.
 
 ## The problem
 

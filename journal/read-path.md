@@ -115,4 +115,4 @@ measurable.** It stays because it replaced the repetition of 2.4% of the searche
 
 Sharing the page's lowest score between nodes needs a round trip before the search, which costs more than the search. Without one, a node could collect
 only its expected share of the page. On three nodes that is 17 hits instead of 24, and each shard's own term statistics can put a whole page in one shard.
-Neither was built or measured.
+[search-cost.md](search-cost.md) has a measurement of the second.
