@@ -162,8 +162,15 @@ public final class CommitCopy {
         this.paused = paused;
     }
 
-    /** Deletes what has been copied, and then reports that there is no commit. */
+    /** Discards the copy, unless its commit is being stored and may be durable already (I5). That copy finishes. */
     public void cancelCopy() {
+        if (!finishing) {
+            discardCopy();
+        }
+    }
+
+    /** Deletes what has been copied, and then reports that there is no commit. */
+    private void discardCopy() {
         if (!scope.isOpen()) {
             return;
         }
@@ -384,6 +391,6 @@ public final class CommitCopy {
 
     private void abortCopy(Throwable failure) {
         LOG.warn("Shard {} could not copy the commit of {}: {}", shard, peer.node(), failure.toString());
-        cancelCopy();
+        discardCopy();
     }
 }
