@@ -10,9 +10,28 @@ for queries that never repeat, 5x for the mix). Nothing measured them. `tidemark
 `docs/comparison.md`. All figures are CPU microseconds on a 32-core virtual machine that ran nothing else, though its host
 had other tenants. Tidemark had TLS and one copy; OpenSearch had no TLS. Search costs leave out the log nodes.
 
+## The marketplace mix after [the cuts of fixed costs](search-cost.md)
+
+2027-01-08. Seeds 941, 942 and 943, with the systems alternating; the command is in `docs/performance.md`. The host withheld 149, 13 and 188 s of CPU time, of about 5,600 s
+used in each run together with the standard mix's run before it. The runs of `d27396d` lost 23, 1 and 3 s.
+
+| class | Tidemark | OpenSearch | Tidemark, never repeated | OpenSearch, never repeated |
+| --- | --- | --- | --- | --- |
+| **The whole mix** | 1,150; 1,508; 1,140 | 5,026; 4,785; 4,847 | 1,044; 1,142; 1,187 | 5,727; 5,023; 5,677 |
+| `text_and` | 559; 651; 417 | 3,175; 3,435; 3,430 | 570; 568; 366 | 3,268; 3,534; 4,015 |
+| `text_or` | 1,499; 661; 953 | 4,788; 4,854; 6,935 | 1,185; 862; 1,128 | 6,328; 5,523; 6,428 |
+| `function_score` | 1,090; 908; 374 | 5,137; 5,757; 5,624 | 830; 1,627; 851 | 5,614; 7,432; 6,973 |
+| `text_sorted` | 825; 1,191; 874 | 4,147; 6,052; 3,932 | 851; 900; 689 | 5,077; 5,533; 4,387 |
+| `geo` | 177; 333; 672 | 4,227; 4,245; 3,962 | 1,137; 348; 416 | 5,457; 4,800; 4,538 |
+| `browse` | 1,227; 1,212; 1,160 | 6,284; 4,719; 6,433 | 1,219; 1,547; 1,302 | 7,426; 5,123; 7,061 |
+| `facets` | 1,279; 1,851; 2,005 | 9,072; 8,125; 8,195 | 960; 1,305; 2,414 | 10,849; 9,255; 10,506 |
+
+The whole mix's index node took 658, 938 and 735. The second run missed 4x with 3.2x, and had a p99 of 137 ms. Its queries that never repeat, which cannot be cheaper, gave 4.4x, so we
+suspect a merge or a pause in one phase; we did not diagnose it. Figures under 400 are below the gateways' own cost: one round per class is too few.
+
 ## The marketplace mix on `85685619`
 
-2027-01-08. Seeds 901, 902 and 903; the command is in `docs/performance.md`. The host withheld 38, 12 and 95 s of CPU time,
+2027-01-08. Seeds 901, 902 and 903; the same command with `--concurrent --rounds 4 --write-duration 20s`. The host withheld 38, 12 and 95 s of CPU time,
 of about 4,400 s used in each run. The standard mix was not measured again.
 
 | class | Tidemark | OpenSearch | Tidemark, never repeated | OpenSearch, never repeated |

@@ -1,7 +1,7 @@
 # The cost of a search at the peak
 
 2027-01-08. **Decision:** remove fixed costs one by one, and reuse a response while its shards do not change. Huge pages stay, and column sketches are deleted.
-Blocks are still verified once per interval, and nodes share no threshold: neither change would gain over 4%.
+Blocks are still verified once per interval, and nodes share no threshold: neither change would gain over 4% on the mixes.
 
 ## The problem
 
@@ -57,7 +57,7 @@ which keeps the others out of the old generation. It also answers what OpenSearc
 | The buffer's term table holds terms of up to 11 bytes in its slots, so a lookup is one cache miss instead of three | 36.6 µs | 30.1 | The apply thread per write; one run each, at the same time |
 | A merge copies the field lengths of its inputs. Counting them cost a cache miss per posting. | 9.7, 9.6, 10.8 s | 7.2, 6.2, 8.1 | The merges of 400,000 listings, alternating |
 
-The profile had charged that cache miss to `MemoryPostings`, which no merge of files calls; the compiler had inlined it at the same call site.
+The profile had charged that cache miss to `MemoryPostings`, which no merge of files calls; the compiler had probably inlined it at the same call site.
 
 ## Measured and left as it was
 
@@ -76,6 +76,9 @@ The estimate for 400 million listings therefore stands.
 
 ## What is left
 
+- **The standard mix is still dearer than in `d27396d`**: by 7% in all and 19% on the index node, [at 1 million listings](../docs/performance.md#beside-version-010). So the gap had been larger than the harness's tenth, at least at that size.
+  Counting a scored term's live documents, which makes replicas agree, is about a tenth of a call in the harness. The rest has not been attributed, and larger shards have not been compared.
+- `highlight` rose from 1.4x to 2.4x of OpenSearch, but `prefix_categories` only from 0.9x to 1.2x. Of its 851 µs, about 500 are what the cheapest requests cost too.
 - The marketplace mix waits for memory: a column read per candidate, a live bit per posting of a scored term, and three columns per faceted match.
 - Keeping each segment's first matches of a repeated query would save about 8% of its search CPU, by estimate, for 150 MB of heap. Not built.
 - Larger segments would lower the cost per listing, but a merge needs twice its size in free disk. Not measured.
