@@ -1,7 +1,7 @@
 # Five regions on two cores
 
-2027-01-06. **Decision:** on four cores or fewer, a local cluster uses `timer_scale: 5` and the first compiler tier, and the demo
-shares one JVM. [cpu-scheduler.md](cpu-scheduler.md) supersedes the priorities of bulk work on an index node.
+2027-01-06. **Decision:** on four cores or fewer, a local cluster uses `timer_scale: 5` and the first compiler tier, and below 12 cores
+the demo does so too and shares one JVM. [cpu-scheduler.md](cpu-scheduler.md) supersedes the priorities of bulk work on an index node.
 
 ## The problem
 
@@ -102,3 +102,9 @@ The unit tests and linters take 10 to 11 minutes, and the tests on real processe
 - A log node that did not halt, after a Raft server that did not close ([disk-faults.md](disk-faults.md)).
 
 `DelayedDeliveryIT`, which once measured 4.6 s here, passed its 3 s limit in both runs. We did not find out which change did that.
+
+## The demo on six cores
+
+2027-01-08. With its defaults on six pinned cores of a shared machine, the demo ran 15 JVMs that kept all six busy. It loaded 300 listings/s, and
+failed after four minutes when a request timed out during its rebuild. Only four cores or fewer had the shared JVM. The demo now uses it below
+12 cores. That bound is an estimate, and the shared JVM has not been run on 5 to 11 cores.

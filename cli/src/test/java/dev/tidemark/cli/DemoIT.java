@@ -3,7 +3,7 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.TestCluster.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.rig.local.LocalCluster;
+import dev.tidemark.rig.command.DemoCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +19,7 @@ class DemoIT {
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(6);
 
     /** The WAN emulator and 15 nodes, of which 12 share a process on a small machine. */
-    private static final int PROCESS_COUNT = LocalCluster.IS_SMALL_MACHINE ? 5 : 16;
+    private static final int PROCESS_COUNT = DemoCommand.SHARES_PROCESS ? 5 : 16;
 
     private Path temporaryDirectory;
     private Path outputFile;

@@ -43,6 +43,10 @@ import picocli.CommandLine.Spec;
                 "Starts five regions on this machine, runs writes and searches, and shows each region's lag through a rebuild and an outage.")
 public final class DemoCommand implements Callable<Integer>, OptionalCommand {
     private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+    /** Fifteen JVMs saturate fewer cores than this; see journal/small-machines.md. */
+    public static final boolean SHARES_PROCESS = CORE_COUNT < 12;
+
     private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(3);
     private static final ListingIndex INDEX = new ListingIndex("listings");
 
@@ -59,13 +63,13 @@ public final class DemoCommand implements Callable<Integer>, OptionalCommand {
             names = "--listings",
             paramLabel = "N",
             description = "Listings to load (default on this machine: ${DEFAULT-VALUE}).")
-    int listingCount = LocalCluster.IS_SMALL_MACHINE ? 1_000 * CORE_COUNT : Math.min(2_500 * CORE_COUNT, 100_000);
+    int listingCount = SHARES_PROCESS ? 1_000 * CORE_COUNT : Math.min(2_500 * CORE_COUNT, 100_000);
 
     @Option(
             names = "--write-rate",
             paramLabel = "N",
             description = "Writes per second (default on this machine: ${DEFAULT-VALUE}).")
-    int writeRate = LocalCluster.IS_SMALL_MACHINE ? 15 * CORE_COUNT : Math.min(25 * CORE_COUNT, 2_000);
+    int writeRate = SHARES_PROCESS ? 15 * CORE_COUNT : Math.min(25 * CORE_COUNT, 2_000);
 
     @Option(
             names = "--search-rate",
@@ -122,7 +126,7 @@ public final class DemoCommand implements Callable<Integer>, OptionalCommand {
                 .heap(memoryBytes >= 40L << 30 ? "1g" : "512m")
                 .setting(CoreSettings.STALE_AFTER.key(), DemoScenario.STALE_AFTER.toSeconds() + "s")
                 .stopsWithParent(true);
-        if (LocalCluster.IS_SMALL_MACHINE) {
+        if (SHARES_PROCESS) {
             // At a low write rate, the CPU time is that of the JVMs' start, the ticks and the commits.
             clusterSpec
                     .sharesProcess(true)

@@ -185,7 +185,7 @@ final class ClusterLauncher {
         options.addAll(List.of("-Xmx" + spec.heap(), "-XX:+UseCompactObjectHeaders"));
         // The optimizing compiler of 15 JVMs would take a small machine's CPU for minutes.
         options.addAll(
-                LocalCluster.IS_SMALL_MACHINE
+                isCpuConstrained(spec)
                         ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:MetaspaceSize=256m")
                         : List.of(
                                 "-XX:+UseG1GC",
@@ -201,9 +201,13 @@ final class ClusterLauncher {
         return options;
     }
 
+    private static boolean isCpuConstrained(LocalClusterSpec spec) {
+        return LocalCluster.IS_SMALL_MACHINE || spec.sharesProcess();
+    }
+
     private static Settings createSettings(LocalClusterSpec spec) {
         Map<String, String> values = new TreeMap<>();
-        if (LocalCluster.IS_SMALL_MACHINE) {
+        if (isCpuConstrained(spec)) {
             // At the default intervals, 15 idle nodes alone would saturate two cores.
             values.put(CoreSettings.TIMER_SCALE.key(), "5");
             values.put(ConsensusSettings.ELECTION_TIMEOUT.key(), "1s");
