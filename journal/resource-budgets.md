@@ -36,6 +36,10 @@ while seven finished replicas of the new generation kept their files. Three rule
 | Only unfinished backfills were deleted. | Any replica that does not serve is. A finished one is first withdrawn for 5 s, because its cutover may be on its way. |
 | The policy chose merges of up to 256 MB whatever was free, and they never started. | Down to 32 MB, which needs no reservation. |
 
+**A pause that never ended.** In fault run 11, an idle node kept 792 MB free: enough to delete nothing, and too little to resume. One paused copy held two
+obsolete commits and most of a third, and the cutover waited for it. A paused copy is now deleted after 60 s of pressure, if a peer has built its shard.
+On a disk that is really too small, the copy repeats about once a minute, with an error in the log.
+
 ## File mappings
 900 replicas on a node, at 300 writes/s, crashed the JVM at `vm.max_map_count` after 100 s: each tiny segment mapped about 12 files.
 

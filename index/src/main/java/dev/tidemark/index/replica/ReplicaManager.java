@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +48,8 @@ public final class ReplicaManager {
 
     /** Home may cut over on a report that is 2 s old, and its catalog may take 3 s to arrive. */
     private static final Duration EVICTION_DELAY = Duration.ofSeconds(5);
+
+    private static final Duration PAUSED_COPY_TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration PROGRESS_LOG_INTERVAL = Duration.ofSeconds(30);
 
@@ -96,6 +99,7 @@ public final class ReplicaManager {
 
     private @Nullable RegionSnapshot region;
     private DiskPressure diskPressure = DiskPressure.NONE;
+    private long pressureStartNanos;
 
     /** The oldest point in use when the view's reports arrived. They age between polls, while the point moves. */
     private long reportsPointSeqNo;
@@ -246,17 +250,31 @@ public final class ReplicaManager {
             }
             findReplica(shard).ifPresent(replica -> replica.update(budget));
         }
-        if (diskPressure == DiskPressure.CRITICAL
-                && evictedShards.stream()
+        maybeEvictShard(current);
+    }
+
+    private void maybeEvictShard(RegionSnapshot current) {
+        boolean critical = diskPressure == DiskPressure.CRITICAL;
+        // The obsolete commits of a paused copy may occupy the space for which it waits.
+        boolean timedOut = diskPressure != DiskPressure.NONE
+                && loop.getNanoTime() - pressureStartNanos > PAUSED_COPY_TIMEOUT.toNanos();
+        if (!(critical || timedOut)
+                || evictedShards.stream()
                         .map(slots::get)
-                        .allMatch(slot -> slot == null || slot.withdrawnNanos == null)) {
-            // A shard that a peer has built is the cheapest to restore, and after it an unfinished one.
-            placedShards.stream()
-                    .filter(shard -> !current.isServed(shard) && !evictedShards.contains(shard))
-                    .max(Comparator.comparing((ShardId shard) -> new RecoveryPlanner(current, shard).hasFollowingPeer())
-                            .thenComparing(this::hasNeverBeenExact))
-                    .ifPresent(this::evictShard);
+                        .anyMatch(slot -> slot != null && slot.withdrawnNanos != null)) {
+            return;
         }
+        Predicate<ShardId> hasPeer = shard -> new RecoveryPlanner(current, shard).hasFollowingPeer();
+        // A shard that a peer has built is the cheapest to restore, and after it an unfinished one.
+        current.listPlacedShards().stream()
+                .filter(shard -> !current.isServed(shard) && !evictedShards.contains(shard))
+                .filter(shard -> critical
+                        || (hasPeer.test(shard)
+                                && findReplica(shard)
+                                        .filter(Replica::isRestoring)
+                                        .isPresent()))
+                .max(Comparator.comparing(hasPeer::test).thenComparing(this::hasNeverBeenExact))
+                .ifPresent(this::evictShard);
     }
 
     /** Withdraws the replica. If a cutover may be under way for it, its files stay for {@link #EVICTION_DELAY}. */
@@ -300,6 +318,7 @@ public final class ReplicaManager {
         DiskPressure previous = diskPressure;
         diskPressure = services.storage().measureDiskPressure(previous);
         if (previous == DiskPressure.NONE && diskPressure != previous) {
+            pressureStartNanos = loop.getNanoTime();
             LOG.warn(
                     "The disk of the index directory is nearly full. Rebuilds pause on this node until space is freed");
         } else if (diskPressure == DiskPressure.NONE && diskPressure != previous) {

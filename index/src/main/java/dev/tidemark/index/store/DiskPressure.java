@@ -11,7 +11,7 @@ public enum DiskPressure {
 
     /**
      * Less than half of the reserve is free. Obsolete commits are no longer kept for the copies of peers, and the
-     * unfinished backfills of those generations are deleted.
+     * replicas of those generations are deleted.
      */
     CRITICAL
 }

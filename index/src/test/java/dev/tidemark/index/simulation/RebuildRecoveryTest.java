@@ -109,6 +109,21 @@ class RebuildRecoveryTest extends RecoveryFixture {
     }
 
     @Test
+    void pausedCopyReleasesItsFilesIfTheDiskStaysLowOnSpace() throws IOException {
+        beginRebuildWithPausedShard();
+        VolatileStorage storage = region.processes.get("b").storage();
+        String directory = storage.describeShard(getTargetStatus("b").shard());
+        storage.pressure = DiskPressure.LOW_SPACE;
+        region.processes.get("c").storage().pressure = DiskPressure.NONE;
+
+        region.simulation.runFor(Duration.ofSeconds(75));
+
+        assertThat(storage.listCommitFiles()).isNotEmpty().noneMatch(file -> file.startsWith(directory));
+        storage.pressure = DiskPressure.NONE;
+        region.awaitConvergence();
+    }
+
+    @Test
     void copyOnlyTakesFilesUntilEveryShardIsBuiltAndKeepsThemInAPause() throws IOException {
         beginRebuildWithPausedShard();
         assertThat(getTargetStatus("b").appliedSeqNo()).isZero();
