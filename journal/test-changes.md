@@ -368,3 +368,10 @@ checkers and the lists of expected differences. It planted no defects in the pro
 | `copyKeepsItsFilesWhileItsPeerRestarts` checks only the files of complete commits | The next prefetch has links to the same files, and is cancelled. It still demands that the copy backfills nothing. |
 | `backfillThatYieldsToALaggingPeerCopiesItsCommit` cuts over first, and awaits an indexed document | A generation that does not serve no longer starts that backfill, so the case would have tested nothing. |
 | `backgroundWorkSleepsWhileOtherProcessesSaturateTheMachine` is deleted | So is [its rule](cpu-scheduler.md#the-run-queue-rule-is-deleted). |
+
+## An unobserved first point
+
+2027-01-08. `CutoverChecker` is less strict in one case, which seed 207784 showed to be no cutover. It exempts a shard if a relay of that
+region had accepted a candidate between the two observed points, the shard was active there with public number 1, and it has been
+active in every catalog since. Had a gateway seen that candidate as a point, the step from it would have passed before, too. `CutoverCheckerTest`
+demands the violation when any one of the three conditions is false.

@@ -43,8 +43,9 @@ record Checkers(
 
     void checkResponse(Address responder, Request<?> request, Object response) {
         restart.checkResponse(responder, request, response);
-        if (request instanceof RegisterProtocol.Exchange) {
+        if (request instanceof RegisterProtocol.Exchange(Tick candidate)) {
             durability.recordVote(responder.node());
+            cutover.recordCandidate(responder.node(), candidate);
         }
     }
 

@@ -14,6 +14,7 @@ final class CutoverChecker extends Checker {
     private record RegionShard(String region, ShardId shard) {}
 
     private final Map<RegionShard, NavigableSet<Long>> heldSeqNos = new HashMap<>();
+    private final Map<String, NavigableSet<Long>> candidateSeqNosByRegion = new HashMap<>();
 
     CutoverChecker(Reference reference) {
         super("I8", reference);
@@ -21,6 +22,11 @@ final class CutoverChecker extends Checker {
 
     void recordHeldTick(String region, ShardId shard, Tick tick) {
         getHeldSeqNos(region, shard).add(tick.seqNo());
+    }
+
+    /** Notes that {@code relay} has raised its register to {@code candidate}. */
+    void recordCandidate(String relay, Tick candidate) {
+        getCandidateSeqNos(topology.getNode(relay).region()).add(candidate.seqNo());
     }
 
     /** Checks the catalog that home has just committed at {@code seqNo}. */
@@ -42,7 +48,8 @@ final class CutoverChecker extends Checker {
             Long heldSeqNo = getHeldSeqNos(region, shard).floor(point.seqNo());
             if ((heldSeqNo == null
                             || !history.listActiveShards(region, heldSeqNo).contains(shard))
-                    && !hasOtherIndexAdvanced(region, shard, previous, point)) {
+                    && !hasOtherIndexAdvanced(region, shard, previous, point)
+                    && !isActiveSinceUnobservedCandidate(region, shard, previous, point)) {
                 reportViolation("region " + region + " publishes " + point + ", but shard " + shard
                         + " has held no tick since its cutover");
             }
@@ -57,6 +64,19 @@ final class CutoverChecker extends Checker {
                 .anyMatch(entry -> entry.getValue().subSet(previous.seqNo(), false, point.seqNo(), true).stream()
                         .anyMatch(seqNo -> history.listActiveShards(region, seqNo)
                                 .containsAll(List.of(shard, entry.getKey().shard()))));
+    }
+
+    /**
+     * Returns whether a register reached {@code shard} as part of a new index, at a tick that was not observed as a point,
+     * and the region has not left it since. A rollback then only raises its public number, which is no cutover.
+     */
+    private boolean isActiveSinceUnobservedCandidate(String region, ShardId shard, Tick previous, Tick point) {
+        return getCandidateSeqNos(region).subSet(previous.seqNo(), false, point.seqNo(), false).stream()
+                .anyMatch(candidateSeqNo -> history.listCatalogSeqNosFrom(candidateSeqNo).stream()
+                                .takeWhile(seqNo -> seqNo <= point.seqNo())
+                                .allMatch(seqNo ->
+                                        history.listActiveShards(region, seqNo).contains(shard))
+                        && getPublicNumber(shard, candidateSeqNo) == 1);
     }
 
     private List<ShardId> listSwitchedShards(String region, long previousSeqNo, long seqNo) {
@@ -82,6 +102,10 @@ final class CutoverChecker extends Checker {
                 .flatMap(index -> index.findGeneration(shard.generation()))
                 .orElseThrow()
                 .publicNumber();
+    }
+
+    private NavigableSet<Long> getCandidateSeqNos(String region) {
+        return candidateSeqNosByRegion.computeIfAbsent(region, _ -> new TreeSet<>());
     }
 
     private NavigableSet<Long> getHeldSeqNos(String region, ShardId shard) {

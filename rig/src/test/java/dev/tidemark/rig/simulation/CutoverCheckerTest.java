@@ -1,0 +1,84 @@
+package dev.tidemark.rig.simulation;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.CatalogRecord;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.home.sequencer.LogEntry;
+import dev.tidemark.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The first observed point of region {@code eu} follows a rollback, and its shard has held no tick. */
+class CutoverCheckerTest {
+    private static final String VIOLATION = "has held no tick since its cutover";
+
+    private final Simulation simulation = new Simulation(1);
+    private final Topology topology = Scenario.createFromSeed(1).topology();
+    private final CommittedHistory history = new CommittedHistory(topology);
+    private final CutoverChecker checker =
+            new CutoverChecker(new Checker.Reference(simulation, topology, history, new PublishedPoints()));
+
+    @Test
+    void acceptsAGenerationThatTheRegisterReachedBeforeTheRollback() {
+        checker.recordCandidate("eu-1", commitActiveGeneration(1, 1));
+        Tick point = commitActiveGeneration(1, 3);
+
+        assertThatNoException().isThrownBy(() -> checkFirstPoint(point));
+    }
+
+    @Test
+    void reportsAGenerationThatOnlyAnotherRegionReachedBeforeTheRollback() {
+        checker.recordCandidate("home-1", commitActiveGeneration(1, 1));
+        Tick point = commitActiveGeneration(1, 3);
+
+        assertThatThrownBy(() -> checkFirstPoint(point)).hasMessageContaining(VIOLATION);
+    }
+
+    @Test
+    void reportsAGenerationThatTheRegisterReachedOnlyAfterTheRollback() {
+        commitActiveGeneration(1, 1);
+        checker.recordCandidate("eu-1", commitActiveGeneration(1, 3));
+        Tick point = commitActiveGeneration(1, 3);
+
+        assertThatThrownBy(() -> checkFirstPoint(point)).hasMessageContaining(VIOLATION);
+    }
+
+    @Test
+    void reportsAGenerationThatTheRegionHasLeftSinceTheCandidate() {
+        checker.recordCandidate("eu-1", commitActiveGeneration(1, 1));
+        commitActiveGeneration(2, 2);
+        Tick point = commitActiveGeneration(1, 3);
+
+        assertThatThrownBy(() -> checkFirstPoint(point)).hasMessageContaining(VIOLATION);
+    }
+
+    private void checkFirstPoint(Tick point) {
+        simulation.schedule(0, () -> checker.checkPoint("eu", Tick.ZERO, point));
+        simulation.runFor(Duration.ofMillis(1));
+    }
+
+    /** Commits a catalog, and returns the tick that follows it. */
+    private Tick commitActiveGeneration(int number, int publicNumber) {
+        long seqNo = history.getState().tick().seqNo() + 1;
+        Generation generation = new Generation(
+                number, 1, new Layout(1, 1, false, "{}", "{}"), Generation.Source.HOME, Map.of(), publicNumber);
+        IndexMetadata index = new IndexMetadata(1, "listings", List.of(generation), Map.of("eu", number), null);
+        Catalog catalog = new Catalog(seqNo, History.EMPTY, topology, List.of(index), Settings.DEFAULTS);
+        Tick tick = new Tick(seqNo + 1, history.getEntryCount() + 1, seqNo);
+        Batch batch = Batch.encodeRecords(List.of(new CatalogRecord(catalog), tick));
+        history.addEntry(new LogEntry(1, 0, batch, Map.of(), List.of()), 0);
+        return tick;
+    }
+}
