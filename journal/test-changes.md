@@ -375,3 +375,24 @@ checkers and the lists of expected differences. It planted no defects in the pro
 region had accepted a candidate between the two observed points, the shard was active there with public number 1, and it has been
 active in every catalog since. Had a gateway seen that candidate as a point, the step from it would have passed before, too. `CutoverCheckerTest`
 demands the violation when any one of the three conditions is false.
+
+## Second reading of the changes from `89494a8a` to `61c3ca4d`
+
+2027-01-08. The reader, a model, read the changed and deleted lines of the tests, checkers, simulation, models and load client. It planted no defects
+in the product. It wrote only the audit's bursts and periodic rollback of a region, and `DemoIT`'s process count, which have had no second reader.
+
+| change | verdict |
+| --- | --- |
+| `CutoverChecker`, an unobserved candidate | **Exempts one more case, and is justified.** Had the checker seen that candidate as a point, the old rule would have accepted both steps. It is slightly wider than that, since one relay's register suffices. It applies only to an index's first generation in a region that never left it, and `ReadChecker` still compares every response. |
+| `KnownDifferences`: `top_hits` in over 256 buckets; an unindexed text field beside synonyms | **Wider than their causes; not narrowed.** The first trusts Tidemark's error, and should count the buckets of OpenSearch's response. The second does not check that the word has a synonym. Each can hide a wrong 400, but no wrong hits. |
+| Its other new rules | Justified: each demands agreement on a second search, or after joining adjacent tags. That for `sort: frequency` would miss a wrong truncation to `size`. The rule for the term limit is gone. |
+| `ReadRetries`, `ElasticdumpCopy` | **Less strict in availability only.** The differential test repeats a read that got 429, up to 30 times. The answer is compared as before. |
+| `OpenSearchDifferentialIT` becomes `FixedComparison` | The same numbers of generated searches and writes, from other random draws, and more endpoints. The short run no longer uses the optimizing compiler. |
+| `.ci/previous-release` moves from `89494a8a` to `e42126fa` | **Less strict, and justified:** neither is released. A message between log nodes changed without a new protocol version. In an upgrade from `89494a8a`, the first new node logged a `NullPointerException` for each such request, and was not green within 30 s. `MembershipIT` now upgrades between two nearly equal builds, so it shows the procedure, not compatibility. |
+| `RecoveryTest` is split | As strict. `copyKeepsItsFilesWhileItsPeerRestarts` now covers only finished commits, and still demands some, and no backfill. `backfillThatYieldsToALaggingPeerCopiesItsCommit` now runs after the cutover, so it no longer covers a generation that is being built. |
+| `CpuSchedulerTest` | The case for a machine that other processes saturate is deleted with that behaviour. |
+| `ResponseLimitsTest`, `TickPolicyTest`, `DiskBudgetTest`, `CutoverIT`, `NodeFailureIT`, `BackupIT`, `ToolCommandsIT`, the expected failures of `RestSpecIT` | Stricter. The first no longer demands that the refused items are the last ones, but counts every item. |
+| The simulation's `DiskFaults` | Stricter: an old disk can come with its matching witness. |
+| The models | As strict. No configuration is removed. `UNMERGED_MOVE` is a new expected violation, which the fault model states. |
+| `ConnectionPool` | As strict: a request still fails at its deadline, and a late response is discarded. Only its connection closes later. |
+| `bench`, `DiskFaultIT`, `LogRestartTest`, the WAN emulator | Renames only, apart from a progress line that now counts timeouts. |
