@@ -167,12 +167,12 @@ Seeds 500,001 to 520,000 of the extended simulation on commit `381291d6`: none f
 
 ## The run after the prefetched commits
 
-2027-01-08. Of seeds 200,001 to 214,000, 11 failed, from two causes. Seeds 201504, 203110, 205060 and 207784 replay on `566bc769`.
-All 11 pass with the fixes; the whole range has not been repeated.
+2027-01-08. Of seeds 200,001 to 215,000, 12 failed, from two causes. Seeds 201504, 203110, 205060 and 207784 replay on `566bc769`.
+All 12 pass with the fixes; the whole range has not been repeated.
 
 | seeds | symptom | cause | fix and test |
 | --- | --- | --- | --- |
 | 201504, 203110, 205060 and seven more | I5: a replica deletes its last commit at or before the point. | A prefetch was cancelled while its commit was being stored, and deleted that commit once it was durable. The replica had never reported it, so no point depended on it, but a complete transfer was lost. | Such a copy finishes, as it would if the cancellation came a moment later. `CommitCopyTest` |
-| 207784 | I8: a region's first point lacks a shard of a rolled-back generation. | A defect of the checker. The region's register had reached generation 1 as a new index, at a tick that no gateway or index node saw. A rollback then raised its public number to 3, and the checker took the next tick for a cutover, although the region never switched. | The checker also notes the registers' candidates. `CutoverCheckerTest`; see [test-changes.md](test-changes.md#an-unobserved-first-point). |
+| 207784, 214471 | I8: a region's first point lacks a shard of a rolled-back generation. | A defect of the checker. The region's register had reached generation 1 as a new index, at a tick that no gateway or index node saw. A rollback then raised its public number to 3, and the checker took the next tick for a cutover, although the region never switched. | The checker also notes the registers' candidates. `CutoverCheckerTest`; see [test-changes.md](test-changes.md#an-unobserved-first-point). |
 
 Exempting unreported commits from the I5 checker was rejected: the product's fix is one condition, and leaves that checker unchanged.
