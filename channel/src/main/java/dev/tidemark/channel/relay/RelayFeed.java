@@ -119,6 +119,13 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
             closeStream(predecessor);
             InboundStream replaced = active;
             context.loop().schedule(MAX_OVERLAP, () -> closeStream(replaced));
+            // The log nodes share one WAN link, on which two streams of a busy log would both lose packets.
+            if (replaced != null
+                    && publisher.isBusy()
+                    && isFromRemoteLogNode(replaced)
+                    && isFromRemoteLogNode(stream)) {
+                replaced.close();
+            }
             predecessor = replaced;
             active = stream;
             successor = null;
@@ -319,6 +326,11 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
 
     private boolean isPeer(Address source) {
         return source.role() == Role.RELAY && context.isInRegion(source.node());
+    }
+
+    private boolean isFromRemoteLogNode(InboundStream stream) {
+        Address source = stream.getSource();
+        return source.role() == Role.LOG && !context.isInRegion(source.node());
     }
 
     private static boolean isOpenTo(@Nullable InboundStream stream, Address source) {

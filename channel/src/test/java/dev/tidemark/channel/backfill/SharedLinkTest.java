@@ -153,6 +153,21 @@ class SharedLinkTest {
         runLiveStream("stall", 2);
     }
 
+    /** The parent is silent just long enough to be replaced, and then stays ahead of its successor. */
+    @Test
+    void receivesOneStreamWhenAReplacedParentResumes() {
+        link.setQueueing(Queueing.PER_HOST);
+        liveMegabits = 112;
+        runLiveStream("start", 5);
+        channel.network.getProcess("home-1").pause();
+        link.stallControlLane("home-1", "eu-1", Duration.ofMillis(800));
+        channel.simulation.schedule(Duration.ofMillis(400).toNanos(), channel.network.getProcess("home-1")::resume);
+
+        assertThat(runLiveStream("pause", 5).maxLagMs()).isLessThan(1_300);
+        assertThat(link.pollDroppedBytes()).isLessThan(10_000_000);
+        assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("home-2");
+    }
+
     @Test
     void keepsDeliveringOnALinkThatIsFarSlowerThanTheLog() {
         liveMegabits = 10;

@@ -116,6 +116,10 @@ final class Dialer {
         });
     }
 
+    private boolean isLocalLiveLane() {
+        return !remote && handshake.lane() == Lane.LIVE;
+    }
+
     private void connectSocket(Connection attempt, InetSocketAddress address) {
         long startNanos = System.nanoTime();
         ChannelFuture connected = new Bootstrap()
@@ -124,6 +128,9 @@ final class Dialer {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (isLocalLiveLane()) {
+                            Sockets.selectLossBasedCongestionControl(channel);
+                        }
                         Handshake.initializeChannel(channel, tls).whenComplete((refusal, failure) -> {
                             if (failure == null) {
                                 completeHandshake(attempt, channel, refusal, startNanos);
@@ -167,7 +174,7 @@ final class Dialer {
         backoffMillis = MIN_BACKOFF_MILLIS;
         // A live lane inside a region has no stripes to choose from, and on a busy host the limit halves its
         // throughput.
-        if (remote || handshake.lane() != Lane.LIVE) {
+        if (!isLocalLiveLane()) {
             Sockets.limitKernelBacklog(channel);
         }
         HeartbeatHandler handler = HeartbeatHandler.createForDialer(attempt, System.nanoTime() - startNanos);

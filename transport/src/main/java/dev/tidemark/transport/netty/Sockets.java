@@ -15,8 +15,11 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Selects Netty's epoll transport where it is available, and NIO elsewhere. */
@@ -26,6 +29,9 @@ public final class Sockets {
 
     /** The level and number of the option in Linux on x86-64 and AArch64. */
     private static final IntegerUnixChannelOption SO_RCVLOWAT = new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
+
+    private static final byte[] RENO = "reno".getBytes(StandardCharsets.US_ASCII);
+    static final RawUnixChannelOption TCP_CONGESTION = new RawUnixChannelOption("TCP_CONGESTION", 6, 13, RENO.length);
 
     static {
         // By default Netty records a stack trace for one buffer in 128, which takes 2% of a gateway's CPU time.
@@ -72,6 +78,20 @@ public final class Sockets {
         if (channel instanceof EpollSocketChannel) {
             channel.config().setOption(SO_RCVLOWAT, RECEIVE_WINDOW_BYTES);
             channel.config().setOption(SO_RCVLOWAT, 1);
+        }
+    }
+
+    /**
+     * Selects Reno, which Linux allows every process by default, for a socket that has yet to connect. BBR sizes its window
+     * for the least round trip, which inside a region is far below that of a host that is short of CPU.
+     */
+    static void selectLossBasedCongestionControl(Channel channel) {
+        if (channel instanceof EpollSocketChannel) {
+            try {
+                channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(RENO));
+            } catch (ChannelException _) {
+                // net.ipv4.tcp_allowed_congestion_control excludes Reno, so the socket keeps the host's default.
+            }
         }
     }
 
