@@ -157,6 +157,7 @@ and starts at once, where it was skipped before. The schedule differs from run 6
 | 8 | `2b95040f` | Stopped after 140 s | |
 | 9 | That, and the 40 ticks below | 97, at least 8 on the leader; 21 skipped | **15,293 lag violations of 901,655, up to 10.9 s**; three periods without an answer |
 | 10 | `b7354028`; three regions, 320 s | 22, a partition of three nodes and two power losses; 6 skipped | **3,343 lag violations of 224,106, up to 6.8 s**; **wrong generation labels** |
+| 11 | `4e1bddf1` | 93, 14 on the leader, three partitions and two power losses; 7 skipped | **9,357 lag violations of 975,185, up to 28 s**; two periods without an answer |
 
 The gateway pauses do not repeat the failed gateway run: `bench` now avoids a paused gateway, so there was no burst.
 
@@ -175,6 +176,12 @@ Found and changed:
   of those periods. In all others, no region passed 1.1 s.
 - **The run's second half had no write load from `bench`.** Its pool closed a connection at each timeout of a queued request, and never recovered; we first blamed flow control. So only 150 s
   ran at 30,000 writes/s, and the partition and the power losses were not among them.
+
+### Run 11
+- **`eu` was up to 28 s behind for 54 s, and answered no read for 11 and 23 s.** One relay was paused, and the one that took the WAN copy over sent less than the write rate to the third.
+- **`ap` passed the limit at the end of that period, and `far` once, with 3.3 s.** Both times, two log nodes sent the stream over one link.
+
+Outside these periods, the audit saw under 2.3 s. [lag-after-faults.md](lag-after-faults.md#run-11) has the evidence, the two changes and what is left.
 
 ### What to do next
 1. **`ap` was 4 to 10 s behind for over a minute in run 9.** Flow control alternated between `SATURATED` and `IMPAIRED` every few seconds, and the relay changed

@@ -2,6 +2,7 @@
 
 2027-01-08. **Decision:** a busy WAN stream keeps its parent, and only a long delay holds it below the log's rate. A relay's log read
 covers up to 4 MB. Replicas open and keep every eighth tick. A generation that does not serve has a small send window.
+Streams inside a region use Reno. A busy relay ends a log node's WAN stream as soon as another log node answers.
 
 ## The problem
 [Fault run 9](fault-campaign.md) had 15,293 violations of the 3 s limit. Its logs did not say which stage was behind. The table infers that from the
@@ -95,6 +96,38 @@ Only a unit test covers that window.
 
 With these changes, three runs each on the link above gave at most 1.1, 1.0 and 1.1 s of lag after a pause of the leader, and 1.3, 0.9 and 1.7 s after a kill, each with one change of parents.
 Six seconds at 70 Mbit/s still gave 7.2 s, with two changes.
+
+## Run 11
+A whole region was over 2.5 s behind four times. The other such messages under load came from single relays during or just after their own pause or partition.
+
+| seconds | region, lag | evidence | cause |
+| --- | --- | --- | --- |
+| 75 to 83 | `far`, 3.3 s | No fault began. The relay dropped its log node during a backfill, and the old and the new one then retransmitted 56 and 120 packets a second. | Two WAN streams. Packet loss probably caused the change. |
+| 226 to 228 | `far`, `lag_ms` 2.9 s; the audit saw under 2.3 s | The leader was killed, two relays subscribed at once, and the new leader retransmitted 69 packets a second. | Two WAN copies |
+| 528 to 582 | `eu`, 28 s, and 34 s without an answer | `eu-1` was paused. `eu-2`, whose host withheld up to 1.4 of 6 cores, took the WAN copy and stayed current. Its connections to the other nodes had round trips of 1 to 2.4 s, with idle cores at both ends. | Slow connections inside the region, and a point that needs two relays |
+| 563 to 572 | `ap`, `lag_ms` 4.1 s | Flow control stopped waiting for `eu`, and the log grew by 56,000 records a second for 2 s. The relay changed its log node twice, and both then sent at 128 Mbit/s on a link of 200. | Two WAN streams |
+
+**The old stream stayed open for up to 2.5 s, until the new one had caught up.** If the old parent was still alive, the new stream had to overtake it on a link that two do not fit.
+With a busy log, a change between remote log nodes now closes the old stream at the new one's first message. In `SharedLinkTest`, a parent that is silent for 400 ms cost 1.77 s of lag and 41 MB of dropped
+packets, and now 1.04 s and 5 MB. Pauses of 350, 450, 500 and 550 ms gave the same results before and after.
+
+**Removing `TCP_NOTSENT_LOWAT` was not enough for a host that is short of CPU.** The live lane inside a region now selects Reno before it connects. Unlike CUBIC, Linux allows it to every process by default.
+[stalled-host.py](lag-after-faults/stalled-host.py) carried these MB/s, in three simultaneous runs each on a busy machine. The log needs 10.
+
+| the forwarder's mean stall | BBR | Reno |
+| --- | --- | --- |
+| 30 ms | 31.1, 31.6, 31.9 | 38.4, 43.3, 44.4 |
+| 80 ms | 5.9, 7.4, 9.7 | 18.6, 20.3, 20.4 |
+
+A first version stalled at every second step, and selected the algorithm after connecting. At 80 ms, BBR then carried 22 to 26, and Reno 14, 30 and 32.
+The run recorded no TCP state, so that BBR limited `eu-2` is inferred.
+
+### What is left
+- **A region answers nothing while only one relay is current.** `eu-2` raised its own register to ticks that `eu-3` synced 2 to 9 s later, and an exchange times out after 0.5 s. The point therefore stood for 10 to 17 s
+  at a time, and the replicas had released each one before it was published. Proposing only ticks that a second relay has synced should limit the lag to that relay's. That was not tried.
+- Two relays of `far` subscribed at once after 2 of 14 faults of the leader. The cause is unknown.
+- At 81 s, the point of `far` stood for another 1.5 s after the WAN relay had caught up. One node was recovering, and `far-3` changed its parent twice.
+- While `eu` replayed, from 573 s on, it changed its log node and its WAN relay, which cost about 6 s more.
 
 ## Not changed
 The alternation of `SATURATED` and `IMPAIRED` followed from positions that advanced in steps of seconds.
