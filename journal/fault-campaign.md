@@ -1,6 +1,6 @@
 # Fault campaigns on separate machines
 
-2027-01-08. **Decision:** the 3 s limit is checked on five regions, with relays beside index replicas. No campaign through run 10 passes it.
+2027-01-08. **Decision:** the 3 s limit is checked on five regions, with relays beside index replicas. No campaign through run 12 passes it.
 
 ## Why
 
@@ -158,6 +158,8 @@ and starts at once, where it was skipped before. The schedule differs from run 6
 | 9 | That, and the 40 ticks below | 97, at least 8 on the leader; 21 skipped | **15,293 lag violations of 901,655, up to 10.9 s**; three periods without an answer |
 | 10 | `b7354028`; three regions, 320 s | 22, a partition of three nodes and two power losses; 6 skipped | **3,343 lag violations of 224,106, up to 6.8 s**; **wrong generation labels** |
 | 11 | `4e1bddf1` | 93, 14 on the leader, three partitions and two power losses; 7 skipped | **9,357 lag violations of 975,185, up to 28 s**; two periods without an answer |
+| Upgrade | `4e1bddf1` to `04462f23` | A kill of the leader, and 13 restarts | None; at most 1.9 s |
+| 12 | `f0a33f4b` | Run 11's schedule: 90, 12 on the leader, and 16 nodes partitioned and 12 without power; 10 skipped | **5,361 lag violations of 967,860, up to 15.3 s**; 13 s without an answer |
 
 The gateway pauses do not repeat the failed gateway run: `bench` now avoids a paused gateway, so there was no burst.
 
@@ -183,11 +185,23 @@ Found and changed:
 
 Outside these periods, the audit saw under 2.3 s. [lag-after-faults.md](lag-after-faults.md#run-11) has the evidence, the two changes and what is left.
 
+Home's rebuild also [stayed paused on a nearly full disk](resource-budgets.md#the-disk).
+
+### Run 12
+**Reno did not cure run 11's outage, so blaming BBR was at best incomplete.** It recurred in `far`, and this time the sockets were logged. `far-2` had restarted a minute earlier,
+and its compiler took 1.4 of its 6 cores. It pulled the WAN copy, replayed the log to the emptied `far-1`, and fed `far-3`. When `far-3` fell a second behind, `far-2`'s
+subscriptions rose from 8 to 37. Each of its four connections then had about 2 MB unsent and a round trip of 35 to 110 ms, so both peers fell further behind.
+
+The audit also saw 12.9 s in `far` at 510 s, and 3.7 to 4.0 s in `ap` three times. `bench` once saved no write for 12.6 s through its own gateway, while the audit's writes went on.
+None of these is diagnosed. The rebuild from home ended in every region, but only as the load ended, and ten nodes deleted replicas of it for lack of disk space.
+`verify` was clean on the 30 replicas that it listed.
+
 ### What to do next
-1. **`ap` was 4 to 10 s behind for over a minute in run 9.** Flow control alternated between `SATURATED` and `IMPAIRED` every few seconds, and the relay changed
-   parent five times in 10 s. [lag-after-faults.md](lag-after-faults.md) has the causes and the changes.
-2. **The rebuild from home did not end under faults.** Home had built every shard after 65 s. But a copy only mirrors files until every shard is built, so each emptied builder started
-   its shards from zero. After the load, a node's copies reached the read point one at a time, 7 s apart. [Changed since](rebuild-takeover.md#rebuilds-that-did-not-end).
-3. **A disk that fills in a rebuild can stay full** (run 7; not seen in run 9). Serving shards had 700 MB against their peers' 270. Only unfinished backfills are discarded, and a merge that
-   would reclaim deletions waits for free space. Why those shards grew first is unknown; serving merges share their reservations with those of the rebuild. [Changed since](resource-budgets.md#the-disk).
-4. A follower was still 10 s behind 38 s after its restart, and the leader's partition then cost 3.3 s ([log-catch-up.md](log-catch-up.md)).
+1. **A relay must serve its voting peers before any shard.** Shards move to the only current relay, and then starve the peers that the read point needs. Run 1 failed in the same way, on the disk.
+2. **A region must answer while only one relay is current.** That relay raises its register beyond the second one's log, so a few seconds of lag become 503s. This changes the read point, so model it first.
+3. **A rebuild from home takes 12 to 15 minutes under these faults.** Prefetching keeps up to three commits of a shard, which does not fit 8 GiB.
+4. Two relays sometimes pull the WAN copy at once after a leader's death ([lag-after-faults.md](lag-after-faults.md#run-11)).
+5. A follower is current about 8.5 s after its restart, against a goal of 5, and a leader that is short of CPU does not hand over ([log-catch-up.md](log-catch-up.md)).
+
+Run 9's lag is explained in [lag-after-faults.md](lag-after-faults.md), its unfinished rebuild in [rebuild-takeover.md](rebuild-takeover.md#rebuilds-that-did-not-end), and run 7's full disks in
+[resource-budgets.md](resource-budgets.md#the-disk).
