@@ -192,9 +192,12 @@ Home's rebuild also [stayed paused on a nearly full disk](resource-budgets.md#th
 and its compiler took 1.4 of its 6 cores. It pulled the WAN copy, replayed the log to the emptied `far-1`, and fed `far-3`. When `far-3` fell a second behind, `far-2`'s
 subscriptions rose from 8 to 37. Each of its four connections then had about 2 MB unsent and a round trip of 35 to 110 ms, so both peers fell further behind.
 
-The audit also saw 12.9 s in `far` at 510 s, and 3.7 to 4.0 s in `ap` three times. `bench` once saved no write for 12.6 s through its own gateway, while the audit's writes went on.
-None of these is diagnosed. The rebuild from home ended in every region, but only as the load ended, and ten nodes deleted replicas of it for lack of disk space.
-`verify` was clean on the 30 replicas that it listed.
+**Writes stopped for 12.6 s because the driver took two log nodes down.** The copy for an old disk took 10 s and overran its round. The next round saw green just before
+that node was killed, and paused the leader. The 12.9 s of lag at 510 s, and `bench`'s 23 s, fall in that period or its backlog. The driver still has this defect.
+`ap` also reached 3.7 to 4.0 s three times, twice during that backlog; this is not diagnosed.
+
+The rebuild from home ended in every region, but only as the load ended, and ten nodes deleted replicas of it for lack of disk space. In runs 11 and 12 it went from 10 shards to 3, because
+`bench --skip-load` ran without `--shards`. That is harder than we intended: each shard has 1 GB and 10,000 writes/s. `verify` was clean on all 30 replicas.
 
 ### What to do next
 1. **A relay must serve its voting peers before any shard.** Shards move to the only current relay, and then starve the peers that the read point needs. Run 1 failed in the same way, on the disk.
