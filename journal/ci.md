@@ -72,3 +72,6 @@ with the tests on real processes, which limit latency.
 once on an idle machine. It now demands that each item is either complete or refused with the limit's name, and that both kinds occur.
 
 `bin/test` also compiled every module twice: the second build saw jars where the first had seen class directories. The first now builds the jars.
+
+Two whole runs then passed in 25 minutes each, both beside a long simulation at low priority. That misses the goal of 20, and no run on an idle machine has been timed.
+The tests that limit latency take about five minutes on two forks, and `rig`'s unit tests wait for every other module's.

@@ -105,7 +105,7 @@ Eight seeds had 18 differences:
 | 5159 | It sorts only the most similar suggestions by frequency. With a larger `size`, both agree. | Rule |
 | 5026, 5066, 5125 | Known differences, which their rules missed | Rules extended |
 
-A replay of the seven seeds other than 5145 has no difference. The whole run was not repeated.
+A replay of all eight seeds has no difference. The whole run was not repeated.
 
 ## The time in CI
 The test took 360 to 400 s, and sent most requests one at a time. Twelve threads alone did not help on four busy cores: after 330 s it

@@ -168,7 +168,7 @@ Seeds 500,001 to 520,000 of the extended simulation on commit `381291d6`: none f
 ## The run after the prefetched commits
 
 2027-01-08. Of seeds 200,001 to 215,000, 12 failed, from two causes. Seeds 201504, 203110, 205060 and 207784 replay on `566bc769`.
-All 12 pass with the fixes; the whole range has not been repeated.
+All 12 pass with the fixes; that range has not been repeated. Seeds 300,001 to 320,000 then all passed on `f0a33f4b`.
 
 | seeds | symptom | cause | fix and test |
 | --- | --- | --- | --- |
