@@ -52,4 +52,5 @@ And the postings scanned every occurrence of a document, for 16 clauses between 
 The two changes were not measured separately, and the machine's load differed between the runs.
 The hedged call starts 50 ms later, which probably explains that much of each timeout. Phrases of 10,000 and a million words get 400.
 
-900 replicas on a node are in [resource-budgets](resource-budgets.md#small-flushes). That input was not repeated on `d27396d`.
+900 replicas on a node are in [resource-budgets](resource-budgets.md#small-flushes). With 300 writes/s on 16 cores, two of three nodes of `d27396d` died at `vm.max_map_count` within 123 s.
+`f0a33f4b` had at most 19,135 mappings after 130 s, a number that was still rising, and 180 ms of lag.
