@@ -1,4 +1,4 @@
-"""BR-06, FT-02 (known bug 1): with one relay paused and a second a few seconds behind, a region answers no read.
+"""BR-06, FT-02: with one relay paused and a second a few seconds behind, a region answers no read.
 
 A proxy limits the streams between the relays to 80% of the write rate, and one of the two downstream relays is paused.
 Expected: reads are answered at the older watermark that two relays hold. --control omits the limit.

@@ -1,4 +1,4 @@
-"""BR-02, FT-11 (known bug 2): after a short burst, all shards subscribe to one relay, and its peers never catch up.
+"""BR-02, FT-11: after a short burst, all shards subscribe to one relay, and its peers never catch up.
 
 Six index nodes each hold a copy. A proxy limits the outbound streams of the relay that feeds its peers to 1.2 MB/s; its
 two peers and two index nodes need 0.74 MB/s. A burst of 2 s of additional writes delays the peers, so all six index nodes

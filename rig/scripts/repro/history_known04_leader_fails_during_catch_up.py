@@ -1,4 +1,4 @@
-"""BR-02, FT-03 (known bug 4): if the leader fails while a follower catches up, saved writes stay invisible for over 3 s.
+"""BR-02, FT-03: if the leader fails while a follower catches up, saved writes stay invisible for over 3 s.
 
 A follower is paused during a load of 500 MB. It resumes, and 0.5 s later the leader is killed under 100 writes/s.
 --control waits for health green before the kill.

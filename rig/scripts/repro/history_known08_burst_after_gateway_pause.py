@@ -1,4 +1,4 @@
-"""BR-02, WR-16 (known bug 8): the writes that waited for a paused home gateway are admitted faster than the link drains.
+"""BR-02, WR-16: the writes that waited for a paused home gateway are admitted faster than the link drains.
 
 2,000 writes/s of 1 kB use about 60% of a 20 Mbit/s link. Their gateway is paused for 8 s. Expected: every saved write is
 searchable in us-west within 3 s. --control omits the pause.

@@ -1,4 +1,4 @@
-"""BR-06 (known bug 11): if every copy of a shard has a full disk, reads get 503, although the last state is intact.
+"""BR-06: if every copy of a shard has a full disk, reads get 503, although the last state is intact.
 
 Needs permission to mount a tmpfs of 32 MB, which holds the index directories of us-west. Expected: reads are answered,
 at an older watermark. --control does not fill the tmpfs.

@@ -1,4 +1,4 @@
-"""BR-03, BR-04, BR-05, FT-04 (known bug 14): a relay that returns to an earlier machine lowers its region's watermark.
+"""BR-03, BR-04, BR-05, FT-04: a relay that returns to an earlier machine lowers its region's watermark.
 
 A machine is modelled as a data directory and a witness directory. us-west-1 moves to a new machine while us-west-3 is
 paused. Later the region is cut off, us-west-2 dies, us-west-3 resumes, and us-west-1 returns to its first machine.

@@ -1,4 +1,4 @@
-"""BR-02, BR-06, FT-02 (known bug 15): a slow second copy's backlog is unbounded, so one kill stops the index's reads.
+"""BR-02, BR-06, FT-02: a slow second copy's backlog is unbounded, so one kill stops the index's reads.
 
 A proxy limits the stream of index-2 to half of the write rate for 30 s, and index-1 is then killed. The limit stays, as
 a slow node would. Expected: reads continue. --control omits the limit.

@@ -1,4 +1,4 @@
-"""BR-06, FT-16, FT-18 (known bug 16): one dead node and one reboot stop a group whose majority has intact disks.
+"""BR-06, FT-16, FT-18: one dead node and one reboot stop a group whose majority has intact disks.
 
 A reboot is modelled as SIGKILL and the deletion of the node's witness directory. Case 1: relays of a cut-off region;
 reads must resume. Case 2: log nodes; writes must resume. --control keeps the witness.

@@ -7,7 +7,6 @@ shares the link.
 
 import statistics
 import threading
-import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request
 from history_support import PeriodicRequests, create_bulk_body, create_index

@@ -1,7 +1,20 @@
 """Random power losses under write load, with a check of saved writes, watermarks and snapshots."""
-import sys, threading, collections
-from library_support import *
-from harness import run_cli
+import base64, collections, json, os, random, signal, sys, threading, time
+from harness import send_request, wait_until
+from library_support import (
+    INDEX,
+    LOG_NODES,
+    create_index,
+    describe_response,
+    find_log_lines,
+    get_health,
+    log_step,
+    run_command,
+    simulate_power_loss,
+    start_cluster_on_volumes,
+    start_nodes,
+    wait_for_green,
+)
 
 seed, duration = int(sys.argv[1]), int(sys.argv[2])
 generator = random.Random(seed)

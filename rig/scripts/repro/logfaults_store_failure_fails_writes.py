@@ -24,7 +24,7 @@ from homelog_support import (
     wait_for_green,
     wait_for_leader,
 )
-from logfaults_support import FAILURE_MESSAGE, NODES, get_log_directory, start_tmpfs_cluster
+from logfaults_support import FAILURE_MESSAGE, get_log_directory, start_tmpfs_cluster
 
 WRITER_COUNT = 16
 MAX_WRITES_PER_WRITER = 5000

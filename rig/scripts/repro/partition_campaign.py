@@ -1,7 +1,16 @@
 """Runs history_recorder's clients on a PartitionedCluster under random partitions. Arguments: OUTPUT LAYOUT SEED DURATION FAULTS [KEY=VALUE...]"""
-import argparse, random, sys, time, signal, os, itertools
+import argparse, random, sys, time, signal, itertools
 from pathlib import Path
-from partition_support import *
+from partition_support import (
+    ALL_ROLES,
+    PartitionedCluster,
+    RAFT_PORT,
+    REGION_ROLES,
+    TRANSPORT_PORT,
+    create_nodes,
+    enter_network_namespace,
+    get_region,
+)
 from harness import wait_until
 import history_recorder as recorder
 

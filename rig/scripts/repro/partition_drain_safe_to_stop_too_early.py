@@ -16,7 +16,7 @@ from history_support import (
     require_status,
     wait_for_watermark,
 )
-from partition_support import ALL_ROLES, PartitionedCluster, create_nodes, enter_network_namespace
+from partition_support import PartitionedCluster, create_nodes, enter_network_namespace
 
 
 def reproduce() -> list[str]:

@@ -8,7 +8,7 @@ import time
 
 from harness import IS_CONTROL, run_reproduction, send_request, wait_until
 from history_support import PeriodicRequests, create_index, load_documents, require_status, wait_for_watermark
-from partition_support import ALL_ROLES, PartitionedCluster, create_nodes, enter_network_namespace
+from partition_support import PartitionedCluster, create_nodes, enter_network_namespace
 
 REBUILD_TIMEOUT = 80
 VISIBILITY_TIMEOUT = 20

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""SE-16 (known bug S4): each page of _delete_by_query evaluates `now` again.
+"""SE-16: each page of _delete_by_query evaluates `now` again.
 
 The groups "first" and "last" have equal expires_at values, 20 ms apart. 20,000 matches lie between them in _seq_no
 order. With one value of `now`, both groups lose the same number of documents.

@@ -1,4 +1,4 @@
-"""Known suspicion S6: a read of over 1 MB waits for its permit past its timeout, and holds a search thread meanwhile.
+"""A read of over 1 MB waits for its permit past its timeout, and holds a search thread meanwhile.
 
 Promises SE-07, RD-10 and RD-12. One slow aggregation with `timeout: 15s` holds the only permit of a 1 GB node. Then 8 searches
 for 2 MB of hits, and one for a single hit, have `timeout: 1s`. Expected: each of them has a response within 5 s.

@@ -1,4 +1,4 @@
-"""Known suspicion S7: with the default heap of `local up`, large but permitted requests together end processes.
+"""With the default heap of `local up`, large but permitted requests together end processes.
 
 Promises LM-04 and LM-10. During a rebuild of 10,000 listings of 4 kB, for up to 60 s, 8 clients send bulks of 39 MB (the limit
 is 100 MB), and 8 clients read pages of 39 MB (the limit is 50 MB) with a `terms` aggregation, through both gateways.
