@@ -33,7 +33,7 @@ class StoredClusterIT {
     private static final long STORE_MEMORY_BYTES = 32 << 20;
 
     @ParameterizedTest
-    @ValueSource(strings = {"stored-cluster.zip", StoredCluster.CURRENT_ARCHIVE})
+    @ValueSource(strings = {"stored-cluster.zip", "stored-cluster-0.2.0.zip", StoredCluster.CURRENT_ARCHIVE})
     void servesTheStoredDocumentsAndRestoresTheStoredBackup(String archiveName) throws IOException {
         Path directory = TestCluster.createEmptyDirectory("stored");
         try (FileSystem archive = FileSystems.newFileSystem(StoredCluster.ARCHIVE_DIRECTORY.resolve(archiveName))) {
