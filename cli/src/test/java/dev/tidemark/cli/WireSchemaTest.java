@@ -83,11 +83,19 @@ class WireSchemaTest {
         if (type.isRecord() && Message.class.isAssignableFrom(type)) {
             schemaLines.add("message " + describeType(type));
         }
-        for (Type parent : type.getGenericInterfaces()) {
+        if (type.isRecord()) {
+            describeRequest(type, type);
+        }
+    }
+
+    private void describeRequest(Class<?> type, Class<?> supertype) {
+        for (Type parent : supertype.getGenericInterfaces()) {
             if (parent instanceof ParameterizedType request
                     && request.getRawType().equals(Request.class)) {
                 schemaLines.add(
                         "request " + describeType(type) + " -> " + describeType(request.getActualTypeArguments()[0]));
+            } else if (parent instanceof Class<?> parentInterface) {
+                describeRequest(type, parentInterface);
             }
         }
     }

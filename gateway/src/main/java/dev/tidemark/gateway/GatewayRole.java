@@ -26,6 +26,7 @@ import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.gateway.verify.VerifyRoutes;
 import dev.tidemark.gateway.write.WriteRoutes;
+import dev.tidemark.home.api.CatalogChangeSender;
 import dev.tidemark.home.config.HomeSettings;
 import dev.tidemark.transport.RoleContext;
 import java.net.InetSocketAddress;
@@ -52,7 +53,8 @@ public final class GatewayRole implements AutoCloseable {
         IndexSearcher.setMaxClauseCount(context.settings().get(CoreSettings.MAX_CLAUSE_COUNT));
         RegionWaiter waiter = new RegionWaiter(reader, context.loop());
         ReadProtocol protocol = new ReadProtocol(context.settings());
-        HomeCalls homeCalls = new HomeCalls(home, context.settings().get(GatewaySettings.WRITE_TIMEOUT));
+        HomeCalls homeCalls = new HomeCalls(
+                home, new CatalogChangeSender(context, home), context.settings().get(GatewaySettings.WRITE_TIMEOUT));
         // The first match wins: the most frequent routes come first, and GET /metrics precedes GET /{index}.
         List<Route> routes = new ArrayList<>();
         ReadOperations reads = new ReadOperations(context, reader, workers);

@@ -2,6 +2,7 @@ package dev.tidemark.home;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.channel.backfill.BackfillChunk;
@@ -11,6 +12,7 @@ import dev.tidemark.channel.uplink.CommitPosition;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
@@ -26,6 +28,7 @@ import dev.tidemark.home.api.CheckpointProtocol.CreateLogCheckpoint;
 import dev.tidemark.home.api.CheckpointProtocol.Manifest;
 import dev.tidemark.home.api.CheckpointProtocol.ReadLogCheckpoint;
 import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.home.api.DryRunRequest;
 import dev.tidemark.home.api.GetReplicationRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
@@ -102,6 +105,23 @@ class HomeRoleTest {
         for (String node : List.copyOf(resourcesByNode.keySet())) {
             stopNode(node);
         }
+    }
+
+    @Test
+    void declinesADryRunWithoutAMajority() throws Exception {
+        var dryRun = new DryRunRequest("items", new byte[0], 0);
+        assertThat(callLeader(dryRun, true).documentCount()).isPositive();
+        String leader = callLeader(new GetReplicationRequest(), true).leaderNode();
+        for (String node : LOG_NODES) {
+            if (!node.equals(leader)) {
+                stopNode(node);
+            }
+        }
+
+        assertThatThrownBy(endpoint.call(new Address(leader, Role.LOG), Lane.REQUEST, dryRun, TIMEOUT)::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        ApiException.class, e -> assertThat(e.getStatus()).isEqualTo(HomeClient.NOT_LEADER_STATUS));
     }
 
     @Test

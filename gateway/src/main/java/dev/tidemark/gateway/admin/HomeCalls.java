@@ -2,6 +2,9 @@ package dev.tidemark.gateway.admin;
 
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.home.api.CatalogChange;
+import dev.tidemark.home.api.CatalogChangeSender;
+import dev.tidemark.home.api.CatalogResponse;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import java.time.Duration;
@@ -9,17 +12,19 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Calls the leader on behalf of an administrative request, within that request's timeout. */
-public record HomeCalls(HomeClient home, Duration defaultTimeout) {
+public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Duration defaultTimeout) {
     static final Set<String> TIMEOUT_PARAMETERS = Set.of("timeout", "cluster_manager_timeout", "master_timeout");
 
     Duration getTimeout(RestRequest request) {
         return request.getDuration("timeout", defaultTimeout);
     }
 
-    <R> CompletableFuture<R> callOnce(RestRequest request, Request<R> call) {
-        return home.callLeader(Lane.REQUEST, call, false, getLeaderTimeout(request));
+    /** A client that has disconnected may go on to other changes, so its {@code change} is not sent any more. */
+    CompletableFuture<CatalogResponse> callOnce(RestRequest request, CatalogChange change) {
+        return request.cancelOnDisconnect(changeSender.sendChange(change, getLeaderTimeout(request)));
     }
 
+    /** For reads only: a transmission may reach the leader after the response. */
     <R> CompletableFuture<R> callIdempotent(RestRequest request, Request<R> call) {
         return home.callLeader(Lane.CONTROL, call, true, getLeaderTimeout(request));
     }

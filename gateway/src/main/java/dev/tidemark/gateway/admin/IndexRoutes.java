@@ -151,7 +151,7 @@ public final class IndexRoutes {
     }
 
     private CompletableFuture<RestResponse> updateSettings(RestRequest request) {
-        return home.callIdempotent(
+        return home.callOnce(
                         request,
                         new UpdateIndexSettingsRequest(
                                 request.getIndexName(),

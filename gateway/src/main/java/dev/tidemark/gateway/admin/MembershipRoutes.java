@@ -12,14 +12,13 @@ import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.home.api.AddNodesRequest;
-import dev.tidemark.home.api.CatalogResponse;
+import dev.tidemark.home.api.CatalogChange;
 import dev.tidemark.home.api.DrainNodeRequest;
 import dev.tidemark.home.api.GetNodesRequest;
 import dev.tidemark.home.api.GetNodesRequest.NodeList;
 import dev.tidemark.home.api.GetNodesRequest.NodeStatus;
 import dev.tidemark.home.api.RemoveNodeRequest;
 import dev.tidemark.home.api.RemoveRegionRequest;
-import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,33 +31,29 @@ public record MembershipRoutes(HomeCalls home) {
     public List<Route> listRoutes() {
         return List.of(
                 Route.of("GET /_cluster/nodes", Access.READ, TIMEOUT_PARAMETERS, this::getNodes),
-                createChangeRoute("POST /_cluster/nodes", true, request -> new AddNodesRequest(parseNodes(request)))
+                createChangeRoute("POST /_cluster/nodes", request -> new AddNodesRequest(parseNodes(request)))
                         .withBody(),
                 createChangeRoute(
                         "POST /_cluster/nodes/{node}/_drain",
-                        true,
                         request -> new DrainNodeRequest(request.getPathVariable("{node}"), true)),
                 createChangeRoute(
                         "DELETE /_cluster/nodes/{node}/_drain",
-                        true,
                         request -> new DrainNodeRequest(request.getPathVariable("{node}"), false)),
                 createChangeRoute(
                         "DELETE /_cluster/nodes/{node}",
-                        false,
                         request -> new RemoveNodeRequest(request.getPathVariable("{node}"))),
                 createChangeRoute(
                         "DELETE /_cluster/regions/{region}",
-                        false,
                         request -> new RemoveRegionRequest(request.getPathVariable("{region}"))));
     }
 
-    private Route createChangeRoute(
-            String signature, boolean idempotent, Function<RestRequest, Request<CatalogResponse>> parser) {
-        return Route.of(signature, Access.ADMIN, TIMEOUT_PARAMETERS, request -> {
-            Request<CatalogResponse> change = parser.apply(request);
-            return (idempotent ? home.callIdempotent(request, change) : home.callOnce(request, change))
-                    .thenApply(_ -> RestResponse.ofAcknowledgement());
-        });
+    private Route createChangeRoute(String signature, Function<RestRequest, CatalogChange> parser) {
+        return Route.of(
+                signature,
+                Access.ADMIN,
+                TIMEOUT_PARAMETERS,
+                request ->
+                        home.callOnce(request, parser.apply(request)).thenApply(_ -> RestResponse.ofAcknowledgement()));
     }
 
     private static List<NodeSpec> parseNodes(RestRequest request) {

@@ -13,7 +13,7 @@ import dev.tidemark.gateway.http.Route;
 import dev.tidemark.home.api.AbortRebuildRequest;
 import dev.tidemark.home.api.AllowCutoverRequest;
 import dev.tidemark.home.api.BeginRebuildRequest;
-import dev.tidemark.home.api.CatalogResponse;
+import dev.tidemark.home.api.CatalogChange;
 import dev.tidemark.home.api.DryRunRequest;
 import dev.tidemark.home.api.GetRebuildRequest;
 import dev.tidemark.home.api.RebuildStatus;
@@ -21,7 +21,6 @@ import dev.tidemark.home.api.ReleaseGenerationRequest;
 import dev.tidemark.home.api.RollBackRebuildRequest;
 import dev.tidemark.home.api.RollBackRegionRequest;
 import dev.tidemark.home.catalog.RebuildOptions;
-import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +85,7 @@ public final class RebuildRoutes {
     }
 
     private CompletableFuture<RestResponse> changeGeneration(
-            RestRequest request, Request<CatalogResponse> change, Function<IndexMetadata, Generation> resultSelector) {
+            RestRequest request, CatalogChange change, Function<IndexMetadata, Generation> resultSelector) {
         String indexName = request.getIndexName();
         return home.callOnce(request, change)
                 .thenApply(changed -> resultSelector.apply(changed.catalog().getIndex(indexName)))
@@ -124,7 +123,7 @@ public final class RebuildRoutes {
 
     private CompletableFuture<RestResponse> allowCutover(RestRequest request) {
         String region = request.getParameters().get("region");
-        return home.callIdempotent(request, new AllowCutoverRequest(request.getIndexName(), region))
+        return home.callOnce(request, new AllowCutoverRequest(request.getIndexName(), region))
                 .thenApply(_ -> RestResponse.ofAcknowledgement());
     }
 

@@ -64,7 +64,7 @@ public final class SettingsRoutes {
             throw new ApiException(
                     400, "action_request_validation_exception", "Validation Failed: 1: no settings to update;");
         }
-        return home.callIdempotent(request, update)
+        return home.callOnce(request, update)
                 .thenApply(_ -> formatSettings(
                         Json.MAPPER.createObjectNode().put("acknowledged", true), update.values(), flat));
     }

@@ -1,13 +1,7 @@
 package dev.tidemark.home.api;
 
 import dev.tidemark.core.config.NodeSpec;
-import dev.tidemark.transport.Request;
 import java.util.List;
 
-/** Adds nodes, and with them any region that they name. Idempotent. */
-public record AddNodesRequest(List<NodeSpec> nodes) implements Request<CatalogResponse> {
-    @Override
-    public Class<CatalogResponse> getResponseType() {
-        return CatalogResponse.class;
-    }
-}
+/** Adds nodes, and with them any region that they name. */
+public record AddNodesRequest(List<NodeSpec> nodes) implements CatalogChange {}

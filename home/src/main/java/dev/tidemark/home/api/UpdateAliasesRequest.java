@@ -1,12 +1,11 @@
 package dev.tidemark.home.api;
 
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.transport.Request;
 import java.util.List;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Adds and removes aliases, in one catalog record. */
-public record UpdateAliasesRequest(List<Action> actions) implements Request<CatalogResponse> {
+public record UpdateAliasesRequest(List<Action> actions) implements CatalogChange {
     /** Adds {@code alias} to an index, or removes it. A removal from the index {@code *} applies to any index. */
     public record Action(boolean addition, String indexName, String alias) {
         /** Checks the {@code parameters} of an alias, of which only those without an effect are supported. */
@@ -28,10 +27,5 @@ public record UpdateAliasesRequest(List<Action> actions) implements Request<Cata
                         .toList();
         body.remove("aliases");
         return actions;
-    }
-
-    @Override
-    public Class<CatalogResponse> getResponseType() {
-        return CatalogResponse.class;
     }
 }

@@ -27,22 +27,6 @@ public final class WriteSender {
     private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RESEND_DELAY = Duration.ofMillis(25);
 
-    /** A deadline holds if the leader's monotonic clock is slower than this node's by at most 1/100. */
-    private static final int CLOCK_DRIFT_DIVISOR = 100;
-
-    private static final WriteRequest TIMESTAMP_REQUEST = new WriteRequest(List.of());
-
-    /** The leader read {@code timestamp} before this node's clock showed {@code receivedNanos}. */
-    private record ClockSample(LeaderTimestamp timestamp, long receivedNanos) {
-        Attempt createAttempt(long localDeadlineNanos) {
-            long validNanos = localDeadlineNanos - receivedNanos;
-            return new Attempt(
-                    timestamp.epochId(),
-                    timestamp.seqNo(),
-                    timestamp.nanoTime() + validNanos - Math.abs(validNanos) / CLOCK_DRIFT_DIVISOR);
-        }
-    }
-
     private final HomeClient home;
     private final EventLoop loop;
     private final long senderId;
@@ -75,7 +59,7 @@ public final class WriteSender {
     private void refreshSample() {
         ClockSample sample = latestSample;
         if (sample == null || loop.getNanoTime() - sample.receivedNanos() > REFRESH_INTERVAL.toNanos() / 2) {
-            var _ = home.callLeader(Lane.REQUEST, TIMESTAMP_REQUEST, true, REFRESH_TIMEOUT)
+            var _ = home.callLeader(Lane.REQUEST, ClockSample.TIMESTAMP_REQUEST, true, REFRESH_TIMEOUT)
                     .thenApply(this::recordSample);
         }
     }
@@ -104,7 +88,7 @@ public final class WriteSender {
         void startAttempt() {
             ClockSample sample = latestSample;
             if (sample == null) {
-                callLeader(TIMESTAMP_REQUEST);
+                callLeader(ClockSample.TIMESTAMP_REQUEST);
             } else {
                 sendAttempt(sample);
             }
@@ -115,7 +99,10 @@ public final class WriteSender {
             Attempt attempt = unconfirmedAttempts.stream()
                     .filter(earlier -> earlier.epochId() == sample.timestamp().epochId())
                     .findAny()
-                    .orElseGet(() -> sample.createAttempt(deadlineNanos));
+                    .orElseGet(() -> new Attempt(
+                            sample.timestamp().epochId(),
+                            sample.timestamp().seqNo(),
+                            sample.convertDeadline(deadlineNanos)));
             callLeader(request.withDelivery(new WriteDelivery(requestId, attempt, List.copyOf(unconfirmedAttempts))));
         }
 

@@ -2,6 +2,8 @@ package dev.tidemark.home.catalog;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
@@ -58,6 +60,15 @@ public record RegionReconciler(CatalogEditor editor, RegionStatus status) {
         if (replicaCount > 0) {
             return Optional.of("it holds " + replicaCount + " replicas");
         }
+        if (node.hasRole(Role.INDEX)
+                && !(isAvailable(node.name()) && status.replicas().containsKey(node.name()))) {
+            // The node may be cut off from the reporting relay only, and still serve the replicas that have moved.
+            long shardCount = countUnsettledShards();
+            if (shardCount > 0) {
+                return Optional.of("relay [" + status.relayNode() + "] has no report of its replicas, and " + shardCount
+                        + " shards are not current on the other nodes");
+            }
+        }
         return !node.hasRole(Role.INDEX) || isPointCurrent()
                 ? Optional.empty()
                 : Optional.of("the read point of the region has not reached the latest placement");
@@ -100,6 +111,24 @@ public record RegionReconciler(CatalogEditor editor, RegionStatus status) {
                                 .filter(relay -> !voters.contains(relay) && isAvailable(relay))
                                 .findFirst()
                                 .map(newRelay -> current.replaceRelay(oldRelay, newRelay, editor.seqNo())));
+    }
+
+    /** Returns the number of serving shards that have no current copy on a node of their placement. */
+    private long countUnsettledShards() {
+        return editor.catalog().indexes().stream()
+                .mapToLong(index -> {
+                    Generation generation = index.getActiveGeneration(status.region());
+                    return index.listShards(generation).stream()
+                            .filter(shard -> generation.listReplicaNodes(status.region(), shard.shardNumber()).stream()
+                                    .noneMatch(node -> hasCurrentCopy(node, shard)))
+                            .count();
+                })
+                .sum();
+    }
+
+    private boolean hasCurrentCopy(String node, ShardId shard) {
+        return status.replicas().getOrDefault(node, List.of()).stream()
+                .anyMatch(replica -> replica.shard().equals(shard) && ShardBalancer.isCurrent(replica, status));
     }
 
     private boolean isPointCurrent() {

@@ -371,8 +371,11 @@ final class ShardBalancer {
 
     private boolean isCurrent(String node, ShardId shard) {
         ReplicaStatus report = reports.get(new Copy(node, shard));
-        return report != null
-                && report.state() == ReplicaStatus.State.FOLLOWING
+        return report != null && isCurrent(report, status);
+    }
+
+    static boolean isCurrent(ReplicaStatus report, RegionStatus status) {
+        return report.state() == ReplicaStatus.State.FOLLOWING
                 && report.getNewestHeldSeqNo() >= status.point().seqNo();
     }
 

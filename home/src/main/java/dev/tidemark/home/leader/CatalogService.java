@@ -20,6 +20,7 @@ import dev.tidemark.home.sequencer.Proposer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -48,48 +49,38 @@ final class CatalogService {
         replicaCountsByRegion = term.settings().get(HomeSettings.REPLICAS_BY_REGION);
     }
 
-    CompletableFuture<CatalogResponse> createIndex(CreateIndexRequest request) {
-        record Definition(List<UpdateAliasesRequest.Action> aliases, Layout layout) {}
+    CompletableFuture<Function<CatalogEditor, Catalog>> prepareCreation(CreateIndexRequest request) {
         String name = request.indexName();
-        try {
-            // A feed that creates its index at each start tolerates only this error, whatever its definition.
-            createEditor().checkNewIndexName(name);
-        } catch (ApiException e) {
-            return failWhenConfirmed(e);
-        }
+        // A feed that creates its index at each start tolerates only this error, whatever its definition.
+        createEditor().checkNewIndexName(name);
         return parseOnWorker(() -> {
-                    ObjectNode body = IndexDefinitions.parseBody(request.body());
-                    return new Definition(
-                            UpdateAliasesRequest.extractAliases(name, body),
-                            Layouts.parseLayout(body, null, term.settings()));
-                })
-                .thenCompose(definition -> changeCatalog(editor -> checkSize(AliasEditor.applyActions(
-                        editor.createIndex(name, definition.layout()), editor.seqNo(), definition.aliases()))));
+            ObjectNode body = IndexDefinitions.parseBody(request.body());
+            List<UpdateAliasesRequest.Action> aliases = UpdateAliasesRequest.extractAliases(name, body);
+            Layout layout = Layouts.parseLayout(body, null, term.settings());
+            return editor ->
+                    checkSize(AliasEditor.applyActions(editor.createIndex(name, layout), editor.seqNo(), aliases));
+        });
     }
 
-    CompletableFuture<CatalogResponse> beginRebuild(BeginRebuildRequest request) {
-        record Definition(RebuildOptions options, Layout layout) {}
+    CompletableFuture<Function<CatalogEditor, Catalog>> prepareRebuild(BeginRebuildRequest request) {
         String name = request.indexName();
-        return readCatalog(
-                        catalog -> catalog.getIndex(name).getTargetGeneration().layout())
-                .thenCompose(previous -> parseOnWorker(() -> {
-                            ObjectNode body = IndexDefinitions.parseBody(request.body());
-                            RebuildOptions options = RebuildOptions.extractOptions(body);
-                            Layout layout = Layouts.parseLayout(body, previous, term.settings());
-                            options.checkFieldChanges(previous, layout);
-                            return new Definition(options, layout);
-                        })
-                        .thenCompose(definition -> changeCatalog(editor -> {
-                            Generation target = editor.catalog().getIndex(name).getTargetGeneration();
-                            if (!target.layout().equals(previous)
-                                    || (request.expectedBeginSeqNo() != 0
-                                            && request.expectedBeginSeqNo() != target.beginSeqNo())) {
-                                throw new ApiException(
-                                        409, "rebuild_conflict_exception", "index [" + name + "] changed concurrently");
-                            }
-                            return checkSize(editor.beginRebuild(
-                                    name, definition.layout(), definition.options(), regionReachable));
-                        })));
+        Layout previous =
+                proposer.getCatalog().getIndex(name).getTargetGeneration().layout();
+        return parseOnWorker(() -> {
+            ObjectNode body = IndexDefinitions.parseBody(request.body());
+            RebuildOptions options = RebuildOptions.extractOptions(body);
+            Layout layout = Layouts.parseLayout(body, previous, term.settings());
+            options.checkFieldChanges(previous, layout);
+            return editor -> {
+                Generation target = editor.catalog().getIndex(name).getTargetGeneration();
+                if (!target.layout().equals(previous)
+                        || (request.expectedBeginSeqNo() != 0 && request.expectedBeginSeqNo() != target.beginSeqNo())) {
+                    throw new ApiException(
+                            409, "rebuild_conflict_exception", "index [" + name + "] changed concurrently");
+                }
+                return checkSize(editor.beginRebuild(name, layout, options, regionReachable));
+            };
+        });
     }
 
     /** Returns what {@code reader} computes or throws now, once the catalog that it read is confirmed as current. */
@@ -110,15 +101,20 @@ final class CatalogService {
         } catch (ApiException e) {
             return failWhenConfirmed(e);
         }
+        return commitCatalog(next, null);
+    }
+
+    /** Proposes {@code next}, with a receipt for {@code requestId}, or only confirms it if it is the current catalog. */
+    CompletableFuture<CatalogResponse> commitCatalog(Catalog next, @Nullable UUID requestId) {
         CatalogResponse response = new CatalogResponse(next, next.seqNo() + 1);
-        return proposeChange(next).thenApply(_ -> response);
+        return proposeChange(next, requestId).thenApply(_ -> response);
     }
 
     CatalogEditor createEditor() {
         return new CatalogEditor(proposer.getCatalog(), proposer.getNextSeqNo(), replicaCountsByRegion);
     }
 
-    private CompletableFuture<@Nullable Void> proposeChange(Catalog next) {
+    private CompletableFuture<@Nullable Void> proposeChange(Catalog next, @Nullable UUID requestId) {
         if (proposer.isStopped() || next.seqNo() == proposer.getCatalog().seqNo()) {
             return proposer.awaitCommit();
         }
@@ -127,7 +123,7 @@ final class CatalogService {
                     MAX_PENDING_CHANGE_COUNT + " catalog changes are pending; retry with backoff"));
         }
         pendingChangeCount++;
-        return proposer.proposeCatalog(next).handle((_, failure) -> {
+        return proposer.proposeCatalog(next, requestId).handle((_, failure) -> {
             pendingChangeCount--;
             if (failure != null) {
                 throw proposer.createLeadershipFailure(next.seqNo());

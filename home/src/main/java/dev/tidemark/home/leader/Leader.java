@@ -1,16 +1,41 @@
 package dev.tidemark.home.leader;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.tidemark.channel.readpoint.RegionStatus;
 import dev.tidemark.channel.uplink.CommitPosition;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.home.api.AbortRebuildRequest;
+import dev.tidemark.home.api.AddNodesRequest;
+import dev.tidemark.home.api.AllowCutoverRequest;
+import dev.tidemark.home.api.BeginRebuildRequest;
+import dev.tidemark.home.api.CatalogChange;
+import dev.tidemark.home.api.CatalogChangeRequest;
 import dev.tidemark.home.api.CatalogResponse;
+import dev.tidemark.home.api.CreateIndexRequest;
+import dev.tidemark.home.api.DeleteIndexRequest;
+import dev.tidemark.home.api.DrainNodeRequest;
 import dev.tidemark.home.api.GetNodesRequest;
 import dev.tidemark.home.api.RebuildStatus;
+import dev.tidemark.home.api.ReleaseGenerationRequest;
+import dev.tidemark.home.api.RemoveNodeRequest;
+import dev.tidemark.home.api.RemoveRegionRequest;
 import dev.tidemark.home.api.ReplicationStatus;
+import dev.tidemark.home.api.ReseedRequest;
+import dev.tidemark.home.api.RollBackRebuildRequest;
+import dev.tidemark.home.api.RollBackRegionRequest;
+import dev.tidemark.home.api.UpdateAliasesRequest;
+import dev.tidemark.home.api.UpdateIndexSettingsRequest;
+import dev.tidemark.home.api.UpdateSettingsRequest;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
+import dev.tidemark.home.catalog.AliasEditor;
 import dev.tidemark.home.catalog.CatalogEditor;
+import dev.tidemark.home.catalog.MembershipEditor;
+import dev.tidemark.home.config.HomeSettings;
 import dev.tidemark.home.flow.CommitTimeline;
 import dev.tidemark.home.flow.FlowControl;
 import dev.tidemark.home.sequencer.LeaderTerm;
@@ -24,6 +49,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +72,8 @@ final class Leader {
     private final RebuildMonitor rebuilds;
     private final MembershipMonitor membership;
     private final CatalogService catalogService;
+    private final CatalogChangeSequencer changeSequencer;
+    private final int maxReplicaCount;
     private long failedCatalogSeqNo;
 
     /** Opens the term after {@code applied}, all of which {@code store} must show. */
@@ -61,6 +90,8 @@ final class Leader {
         rebuilds = new RebuildMonitor(term.loop(), timeline, regions);
         membership = new MembershipMonitor(term, regions);
         catalogService = new CatalogService(term, proposer, regions::isReachable);
+        changeSequencer = new CatalogChangeSequencer(term, proposer, catalogService, timeline);
+        maxReplicaCount = term.settings().get(HomeSettings.MAX_REPLICAS_PER_NODE);
     }
 
     boolean isLeading() {
@@ -95,11 +126,69 @@ final class Leader {
         return proposer.awaitCommit(probeBarrierInterval).thenApply(_ -> position);
     }
 
+    /** Covers the records that are sequenced and not appended yet, because their writes may have timed out already. */
     CompletableFuture<CommitPosition> refreshRegions() {
+        CommitPosition position = new CommitPosition(
+                proposer.getNextSeqNo() - 1, proposer.getCatalog().history());
         proposer.requestTick();
-        // A client waits for this barrier, unlike for that of a relay's probe.
-        var _ = proposer.awaitCommit();
-        return probeCommitPosition();
+        return proposer.awaitCommit().thenApply(_ -> position);
+    }
+
+    CompletableFuture<CatalogChangeRequest.Result> executeChange(CatalogChangeRequest request) {
+        return changeSequencer.executeRequest(request, () -> prepareChange(request.change()));
+    }
+
+    /** Executes {@code change} without a check for duplicates or for its order. */
+    CompletableFuture<CatalogResponse> executeUnorderedChange(CatalogChange change) {
+        return prepareChange(change).thenCompose(catalogService::changeCatalog);
+    }
+
+    /** Leaves a refusal to the transition, because an earlier transmission of {@code change} may be its cause. */
+    private CompletableFuture<Function<CatalogEditor, Catalog>> prepareChange(CatalogChange change) {
+        return CompletableFuture.completedFuture(change)
+                .thenCompose(this::createTransition)
+                .exceptionally(failure -> _ -> {
+                    throw Futures.unwrapFailure(failure) instanceof ApiException refusal
+                            ? refusal
+                            : new CompletionException(failure);
+                });
+    }
+
+    private CompletableFuture<Function<CatalogEditor, Catalog>> createTransition(CatalogChange change) {
+        return switch (change) {
+            case CreateIndexRequest request -> catalogService.prepareCreation(request);
+            case BeginRebuildRequest request -> catalogService.prepareRebuild(request);
+            case DeleteIndexRequest(String name) -> completedFuture(editor -> editor.deleteIndex(name));
+            case AbortRebuildRequest(String name) -> completedFuture(editor -> editor.abortRebuild(name));
+            case RollBackRebuildRequest(String name) -> completedFuture(editor -> editor.rollBackRebuild(name));
+            case ReleaseGenerationRequest(String name) ->
+                completedFuture(editor -> editor.releaseRetainedGeneration(name));
+            case AllowCutoverRequest request ->
+                completedFuture(editor -> editor.allowCutover(request.indexName(), request.region()));
+            case RollBackRegionRequest(String name, String region) ->
+                completedFuture(editor -> rebuilds.rollBackRegion(editor, name, region));
+            case UpdateAliasesRequest(var actions) ->
+                completedFuture(editor -> AliasEditor.applyActions(editor.catalog(), editor.seqNo(), actions));
+            case ReseedRequest _ ->
+                completedFuture(editor -> new ReseedPlanner(regions.listRecentStatuses(), epochId).planCatalog(editor));
+            case RemoveNodeRequest(String node) -> completedFuture(editor -> membership.removeNode(editor, node));
+            case AddNodesRequest(var nodes) -> changeMembership(editor -> editor.addNodes(nodes));
+            case DrainNodeRequest(String node, boolean draining) ->
+                changeMembership(editor -> draining ? editor.drainNode(node) : editor.cancelDrain(node));
+            case RemoveRegionRequest(String region) -> changeMembership(editor -> editor.removeRegion(region));
+            case UpdateSettingsRequest(var values, var removedKeys) ->
+                changeMembership(editor -> editor.updateSettings(values, removedKeys));
+            case UpdateIndexSettingsRequest(String name, String changesJson) ->
+                changeMembership(editor -> editor.updateIndexSettings(name, changesJson));
+        };
+    }
+
+    private CompletableFuture<Function<CatalogEditor, Catalog>> changeMembership(
+            Function<MembershipEditor, Catalog> change) {
+        return completedFuture(editor -> {
+            MembershipEditor membershipEditor = new MembershipEditor(editor);
+            return membershipEditor.checkReplicasPerNode(change.apply(membershipEditor), maxReplicaCount);
+        });
     }
 
     void acceptReport(RegionStatus status) {
@@ -167,14 +256,6 @@ final class Leader {
         return snapshot;
     }
 
-    CompletableFuture<CatalogResponse> reseedRegions() {
-        return catalogService.changeCatalog(new ReseedPlanner(regions.listRecentStatuses(), epochId)::planCatalog);
-    }
-
-    CompletableFuture<CatalogResponse> rollBackRegion(String indexName, String region) {
-        return catalogService.changeCatalog(editor -> rebuilds.rollBackRegion(editor, indexName, region));
-    }
-
     CompletableFuture<RebuildStatus> describeRebuild(String indexName) {
         return catalogService.readCatalog(catalog -> rebuilds.describeRebuild(catalog, catalog.getIndex(indexName)));
     }
@@ -188,10 +269,6 @@ final class Leader {
             return new ReplicationStatus(
                     catalog.topology().homeRegion(), leaderNode, proposer.getAppendedSeqNo(), replication);
         });
-    }
-
-    CompletableFuture<CatalogResponse> removeNode(String node) {
-        return catalogService.changeCatalog(editor -> membership.removeNode(editor, node));
     }
 
     CompletableFuture<GetNodesRequest.NodeList> describeNodes() {

@@ -66,8 +66,7 @@ public final class LeaderWarmUp {
 
     private static CompletableFuture<WriteResponse> runWrites(ThreadEventLoop loop, Topology topology) {
         Leader leader = createPrivateLeader(loop, AppliedState.createEmpty(topology), new EmptyStore());
-        return leader.getCatalogService()
-                .createIndex(new CreateIndexRequest(INDEX_NAME, DEFINITION.getBytes(UTF_8)))
+        return leader.executeUnorderedChange(new CreateIndexRequest(INDEX_NAME, DEFINITION.getBytes(UTF_8)))
                 .thenCompose(_ -> executeRequest(leader, createRequest()));
     }
 

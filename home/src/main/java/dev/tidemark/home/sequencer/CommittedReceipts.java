@@ -1,5 +1,6 @@
 package dev.tidemark.home.sequencer;
 
+import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.home.api.WriteResult;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The receipts of the entries that this log node has applied most recently. They are only in memory: a restart restores
@@ -19,8 +21,21 @@ public final class CommittedReceipts {
     /** The heap that a receipt and its map entry take, apart from the encoded results. */
     private static final int RECEIPT_OVERHEAD_BYTES = 200;
 
-    /** The first record of the request is at or before {@code firstEntrySeqNo}. */
-    private record RequestReceipts(long firstEntrySeqNo, List<WriteReceipt> receipts) {}
+    /**
+     * The first record of the request is at or before {@code firstEntrySeqNo}.
+     *
+     * @param catalogBatch the batch of a catalog change; null for writes
+     */
+    private record RequestReceipts(
+            long firstEntrySeqNo,
+            List<WriteReceipt> receipts,
+            @Nullable Batch catalogBatch) {
+        long computeByteCount(WriteReceipt receipt) {
+            return (long) RECEIPT_OVERHEAD_BYTES
+                    + receipt.encodedResults().length
+                    + (catalogBatch == null ? 0 : catalogBatch.payload().length);
+        }
+    }
 
     private final long maxBytes;
     private final SequencedMap<UUID, RequestReceipts> receiptsByRequest = new LinkedHashMap<>();
@@ -49,19 +64,23 @@ public final class CommittedReceipts {
         for (WriteReceipt receipt : entry.receipts()) {
             if (receipt.firstIndex() == 0) {
                 receiptsByRequest.put(
-                        receipt.requestId(), new RequestReceipts(entry.batch().lastSeqNo(), new ArrayList<>(1)));
+                        receipt.requestId(),
+                        new RequestReceipts(
+                                entry.batch().lastSeqNo(),
+                                new ArrayList<>(1),
+                                entry.batch().hasCatalog() ? entry.batch() : null));
             }
             RequestReceipts request = receiptsByRequest.get(receipt.requestId());
             if (request != null) {
                 request.receipts().add(receipt);
-                byteCount += computeByteCount(receipt);
+                byteCount += request.computeByteCount(receipt);
             }
         }
         while (byteCount > maxBytes) {
             RequestReceipts oldest = receiptsByRequest.pollFirstEntry().getValue();
             completeAfterSeqNo = oldest.firstEntrySeqNo();
             byteCount -= oldest.receipts().stream()
-                    .mapToLong(CommittedReceipts::computeByteCount)
+                    .mapToLong(oldest::computeByteCount)
                     .sum();
         }
     }
@@ -73,14 +92,20 @@ public final class CommittedReceipts {
     synchronized Optional<List<WriteResult>> findResults(UUID requestId, long afterSeqNo) {
         RequestReceipts request = receiptsByRequest.get(requestId);
         if (request == null) {
-            return afterSeqNo >= completeAfterSeqNo ? Optional.of(List.of()) : Optional.empty();
+            return isCompleteAfter(afterSeqNo) ? Optional.of(List.of()) : Optional.empty();
         }
         return Optional.of(request.receipts().stream()
                 .flatMap(receipt -> receipt.decodeResults().stream())
                 .toList());
     }
 
-    private static long computeByteCount(WriteReceipt receipt) {
-        return (long) RECEIPT_OVERHEAD_BYTES + receipt.encodedResults().length;
+    /** Returns the batch of the catalog change {@code requestId}, if it is committed and its receipt is retained. */
+    public synchronized Optional<Batch> findCatalogBatch(UUID requestId) {
+        return Optional.ofNullable(receiptsByRequest.get(requestId)).map(RequestReceipts::catalogBatch);
+    }
+
+    /** Returns whether the receipts of every request whose records all follow {@code seqNo} are retained. */
+    public synchronized boolean isCompleteAfter(long seqNo) {
+        return seqNo >= completeAfterSeqNo;
     }
 }

@@ -12,6 +12,7 @@ import dev.tidemark.core.record.LogRecord;
 import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.home.api.LeaderTimestamp;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.config.HomeSettings;
 import dev.tidemark.home.consensus.LeadershipLostException;
@@ -116,7 +117,7 @@ public final class Proposer {
         nextSeqNo = applied.seqNo() == 0 ? term.settings().get(HomeSettings.FIRST_SEQ_NO) : open.firstSeqNo;
         History history = catalog.history().appendEpoch(term.epochId(), nextSeqNo);
         epochCommitted = proposeCatalog(
-                new Catalog(nextSeqNo, history, catalog.topology(), catalog.indexes(), catalog.settings()));
+                new Catalog(nextSeqNo, history, catalog.topology(), catalog.indexes(), catalog.settings()), null);
     }
 
     /** Returns the newest proposed catalog, which may not be committed yet. */
@@ -137,8 +138,13 @@ public final class Proposer {
         return appendedSeqNo;
     }
 
+    /** Reads the leader's clock. A sender may learn the timestamp only after {@link #awaitEpochCommit}. */
+    public LeaderTimestamp createTimestamp() {
+        return new LeaderTimestamp(term.epochId(), appendedSeqNo, loop.getNanoTime());
+    }
+
     /** Returns a future that completes when the record that opens the term's epoch has been committed. */
-    CompletableFuture<@Nullable Void> awaitEpochCommit() {
+    public CompletableFuture<@Nullable Void> awaitEpochCommit() {
         return epochCommitted;
     }
 
@@ -169,14 +175,19 @@ public final class Proposer {
     /**
      * Proposes {@code next} in a batch of its own with a tick. It must have the position {@link #getNextSeqNo}, except
      * that the batch of a re-seed also covers unused positions before it.
+     *
+     * @param requestId the client's change that gets a receipt in the same entry, if any
      */
-    public CompletableFuture<@Nullable Void> proposeCatalog(Catalog next) {
+    public CompletableFuture<@Nullable Void> proposeCatalog(Catalog next, @Nullable UUID requestId) {
         if (!open.records.isEmpty()) {
             sealProposal(false);
         }
         nextSeqNo = Math.max(nextSeqNo, next.history().reseedSeqNo());
         catalog = next;
         addRecord(new CatalogRecord(next));
+        if (requestId != null) {
+            addReceiptResult(requestId, 0, new WriteResult(WriteResult.Outcome.UPDATED, 0, next.seqNo(), null));
+        }
         CompletableFuture<@Nullable Void> committed = open.committed;
         sealProposal(true);
         return committed;

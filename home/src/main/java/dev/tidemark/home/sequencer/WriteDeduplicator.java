@@ -2,7 +2,6 @@ package dev.tidemark.home.sequencer;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.History;
-import dev.tidemark.home.api.LeaderTimestamp;
 import dev.tidemark.home.api.WriteDelivery;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
@@ -108,9 +107,6 @@ public final class WriteDeduplicator {
     }
 
     private WriteResponse createResponse(List<WriteResult> results) {
-        return new WriteResponse(
-                results,
-                new LeaderTimestamp(
-                        term.epochId(), proposer.getAppendedSeqNo(), term.loop().getNanoTime()));
+        return new WriteResponse(results, proposer.createTimestamp());
     }
 }

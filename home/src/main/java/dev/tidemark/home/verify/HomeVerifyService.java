@@ -18,21 +18,30 @@ import dev.tidemark.home.verify.HomeVerifyProtocol.StoreListRequest;
 import dev.tidemark.transport.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Answers verification requests and dry runs from this node's store, leader or not. Thread-safe. */
+/** Answers verification requests from this node's store, and dry runs if it leads. Thread-safe. */
 public final class HomeVerifyService implements AutoCloseable {
     private static final int MAX_SCAN_BYTES = 16 << 20;
 
     private final DocumentStore store;
     private final VerifyExecutor executor = new VerifyExecutor();
 
-    public HomeVerifyService(Endpoint endpoint, DocumentStore store, Settings settings) {
+    /** The future of {@code readBarrier} must complete once {@code store} shows every saved write. */
+    public HomeVerifyService(
+            Endpoint endpoint,
+            DocumentStore store,
+            Settings settings,
+            Supplier<CompletableFuture<@Nullable Void>> readBarrier) {
         this.store = store;
         RebuildDryRun dryRun = new RebuildDryRun(store, settings);
         endpoint.onRequest(
                 DryRunRequest.class,
                 Runnable::run,
-                (_, request) -> executor.submitScan(() -> dryRun.checkPage(request)));
+                (_, request) ->
+                        readBarrier.get().thenCompose(_ -> executor.submitScan(() -> dryRun.checkPage(request))));
         endpoint.onRequest(
                 StoreChecksumRequest.class,
                 Runnable::run,

@@ -247,6 +247,23 @@ class MembershipTest {
     }
 
     @Test
+    void drainsAnUnreportedNodeOnlyOnceItsShardsAreServedElsewhere() {
+        addNode("eu-4", "eu", Role.INDEX);
+        createIndex("items", 4, 0);
+        downNodes.add("eu-4");
+        change(editor -> editor.drainNode("eu-4"));
+        assertThat(reconcileOnce()).isTrue();
+        assertThat(listPendingCopies()).hasSize(1);
+
+        reconcileOnce();
+        assertThat(catalog.topology().getState("eu-4")).isEqualTo(NodeState.DRAINING);
+
+        completeCopies();
+        reconcileOnce();
+        assertThat(catalog.topology().getState("eu-4")).isEqualTo(NodeState.DRAINED);
+    }
+
+    @Test
     void movesNothingOffANodeThatIsOnlyDown() {
         createIndex("items", 6, 1);
         Catalog before = catalog;

@@ -8,6 +8,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.LogRecord;
+import dev.tidemark.home.api.RefreshRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
@@ -206,5 +207,20 @@ class WriteResendTest {
                 .extracting(WriteResult::getHttpStatus)
                 .containsExactly(201);
         assertThat(listSavedSeqNos("a")).hasSize(1);
+    }
+
+    @Test
+    void refreshCoversAWriteThatIsSequencedAndNotYetAppended() {
+        home = new SimulatedHome(1, Map.of("write.batch_interval", "1s"));
+        home.createIndex(Writes.INDEX_NAME, "{}");
+        var write = home.send(new WriteRequest(List.of(createIndexWrite("a", "{}"))));
+        home.simulation.runFor(Duration.ofMillis(50));
+        assertThat(write).isNotDone();
+
+        long refreshedSeqNo = home.call(new RefreshRequest()).seqNo();
+
+        assertThat(refreshedSeqNo)
+                .isGreaterThanOrEqualTo(
+                        home.awaitResponse(write).results().getFirst().seqNo());
     }
 }
