@@ -63,7 +63,7 @@ public final class GatewayRole implements AutoCloseable {
         routes.addAll(new ClusterRoutes(context, home, reader).listRoutes());
         routes.addAll(new MonitoringRoutes(context, workers).listRoutes());
         routes.addAll(new IndexRoutes(homeCalls, reader, waiter, protocol, context.settings(), workers).listRoutes());
-        routes.addAll(new CatRoutes(reader, waiter, reads).listRoutes());
+        routes.addAll(new CatRoutes(reader, protocol, reads).listRoutes());
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
         routes.addAll(new BackupRoutes(context, homeCalls).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());

@@ -234,6 +234,15 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     }
 
     @Test
+    void takesTheStrictestOfRepeatedDemands() throws IOException {
+        for (String path : List.of("/items", "/_cat/indices")) {
+            String demands = "?min_watermark=8&min_watermark=7&max_lag=2s&max_lag=9s";
+            assertThat(connection.execute("GET " + path + demands, "").getText())
+                    .contains(new FreshnessDemand(8, Duration.ofSeconds(2), Duration.ofSeconds(1)).toString());
+        }
+    }
+
+    @Test
     void healthIsGreenOnlyWithEveryNodeUpAndEveryReplicaCurrent() throws IOException {
         assertThat(fetchHealth()).isEqualTo("red");
         replicas = Map.of("a", reportReplica(5), "b", reportReplica(4));

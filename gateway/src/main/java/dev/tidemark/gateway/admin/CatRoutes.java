@@ -10,8 +10,10 @@ import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
 import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.read.ReadPoint;
+import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.RegionReader;
-import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.region.ShardHealth;
 import dev.tidemark.gateway.search.ReadOperations;
 import java.nio.charset.StandardCharsets;
@@ -31,16 +33,17 @@ import tools.jackson.databind.node.ObjectNode;
 public final class CatRoutes {
     private static final List<String> COLUMNS =
             List.of("health", "status", "index", "uuid", "pri", "rep", "docs.count");
-    private static final Set<String> PARAMETERS =
-            Route.addParameters(HomeCalls.TIMEOUT_PARAMETERS, "format", "h", "v", "bytes", "expand_wildcards", "local");
+    private static final Set<String> PARAMETERS = Route.addParameters(
+            Route.addParameters(HomeCalls.TIMEOUT_PARAMETERS, "format", "h", "v", "bytes", "expand_wildcards", "local"),
+            ReadProtocol.FRESHNESS_PARAMETERS.toArray(String[]::new));
 
     private final RegionReader reader;
-    private final RegionWaiter waiter;
+    private final ReadProtocol protocol;
     private final ReadOperations reads;
 
-    public CatRoutes(RegionReader reader, RegionWaiter waiter, ReadOperations reads) {
+    public CatRoutes(RegionReader reader, ReadProtocol protocol, ReadOperations reads) {
         this.reader = reader;
-        this.waiter = waiter;
+        this.protocol = protocol;
         this.reads = reads;
     }
 
@@ -58,22 +61,30 @@ public final class CatRoutes {
         }
         boolean header = request.getBoolean("v", false);
         String pattern = Objects.requireNonNullElse(request.findPathVariable("{pattern}"), "*");
-        return waiter.fetchReadPoint().thenCompose(point -> {
-            List<IndexMetadata> indexes = pattern.contains("*")
-                    ? point.catalog().indexes().stream()
-                            .filter(index -> Wildcards.matchesWildcard(pattern, index.name()))
-                            .sorted(Comparator.comparing(IndexMetadata::name))
-                            .toList()
-                    : List.of(point.catalog().getIndex(pattern));
-            // The indexes are counted one after the other, so that many do not fill the search queues.
-            CompletableFuture<ArrayNode> table = CompletableFuture.completedFuture(Json.MAPPER.createArrayNode());
-            for (IndexMetadata index : indexes) {
-                table = table.thenCompose(
-                        rows -> describeIndex(index, point.region()).thenApply(row -> rows.add(row.retain(columns))));
-            }
-            return table.thenApply(rows ->
-                    format.equals("json") ? RestResponse.ofJson(200, rows) : formatTable(rows, columns, header));
-        });
+        return reader.read(protocol.parseDemand(request), _ -> CompletableFuture.completedFuture(true))
+                .thenCompose(result -> {
+                    ReadPoint point = result.point();
+                    if (result instanceof ReadResult.Failure<Boolean> failure) {
+                        return CompletableFuture.completedFuture(
+                                ReadProtocol.addHeaders(RestResponse.ofError(failure.error()), point, 0));
+                    }
+                    List<IndexMetadata> indexes = pattern.contains("*")
+                            ? point.catalog().indexes().stream()
+                                    .filter(index -> Wildcards.matchesWildcard(pattern, index.name()))
+                                    .sorted(Comparator.comparing(IndexMetadata::name))
+                                    .toList()
+                            : List.of(point.catalog().getIndex(pattern));
+                    // The indexes are counted one after the other, so that many do not fill the search queues.
+                    CompletableFuture<ArrayNode> table =
+                            CompletableFuture.completedFuture(Json.MAPPER.createArrayNode());
+                    for (IndexMetadata index : indexes) {
+                        table = table.thenCompose(rows ->
+                                describeIndex(index, point.region()).thenApply(row -> rows.add(row.retain(columns))));
+                    }
+                    return table.thenApply(rows -> format.equals("json")
+                            ? RestResponse.ofJson(200, rows)
+                            : formatTable(rows, columns, header));
+                });
     }
 
     private CompletableFuture<ObjectNode> describeIndex(IndexMetadata index, String region) {

@@ -75,6 +75,13 @@ final class AccessControl {
         return entry.role();
     }
 
+    /** Returns the role of {@code request} under the current keys, or throws status 401 or 403 if {@code route} needs another. */
+    Access authorizeRequest(HttpRequest request, Route route) {
+        Access role = authenticateRequest(request);
+        checkRole(role, route);
+        return role;
+    }
+
     static void checkRole(Access role, Route route) {
         if (role.compareTo(route.access()) < 0) {
             throw new ApiException(

@@ -151,6 +151,14 @@ final class HttpExchange {
         if (admitted == null || !received) {
             return;
         }
+        try {
+            // The key may have been revoked while the body arrived, or while earlier requests of the connection ran.
+            environment.accessControl().authorizeRequest(head, admitted.route());
+        } catch (ApiException e) {
+            authenticated = false;
+            rejectRequest(RestResponse.ofError(e));
+            return;
+        }
         admission = null;
         if (admitted.body().getLength() <= (access == Access.WRITE ? MAX_INLINE_WRITE_BYTES : MAX_INLINE_BODY_BYTES)
                 && admitted.encoding().equals("identity")) {
@@ -227,7 +235,13 @@ final class HttpExchange {
             }
         }
         RestRequest request = new RestRequest(
-                head, admitted.target(), admitted.route(), body.toByteArray(), admitted.reservation(), disconnection);
+                environment.accessControl(),
+                head,
+                admitted.target(),
+                admitted.route(),
+                body.toByteArray(),
+                admitted.reservation(),
+                disconnection);
         return admitted.route().handler().handleRequest(request);
     }
 

@@ -10,8 +10,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 
-/** The percent-decoded path segments and query parameters of a request URI. */
-record RequestTarget(String path, List<String> segments, Map<String, String> parameters) {
+/** The percent-decoded path segments and query of a request URI. {@code parameters} has the last value of each name in {@code queryPairs}. */
+record RequestTarget(
+        String path,
+        List<String> segments,
+        Map<String, String> parameters,
+        List<Map.Entry<String, String>> queryPairs) {
 
     /** Splits before it decodes, so that a document id may contain {@code %2F}. */
     static RequestTarget parse(String uri) {
@@ -23,18 +27,24 @@ record RequestTarget(String path, List<String> segments, Map<String, String> par
             segments.add(decodeComponent(path.substring(start, end)));
             start = end + 1;
         }
-        return new RequestTarget(path, segments, queryStart < 0 ? Map.of() : parseQuery(uri.substring(queryStart + 1)));
+        if (queryStart < 0) {
+            return new RequestTarget(path, segments, Map.of(), List.of());
+        }
+        List<Map.Entry<String, String>> queryPairs = parseQuery(uri.substring(queryStart + 1));
+        Map<String, String> lastValues = new HashMap<>();
+        queryPairs.forEach(pair -> lastValues.put(pair.getKey(), pair.getValue()));
+        return new RequestTarget(path, segments, lastValues, queryPairs);
     }
 
-    private static Map<String, String> parseQuery(String query) {
-        Map<String, String> parameters = new HashMap<>();
+    private static List<Map.Entry<String, String>> parseQuery(String query) {
+        List<Map.Entry<String, String>> parameters = new ArrayList<>();
         for (int start = 0; start < query.length(); ) {
             int end = findEnd(query, '&', start);
             String pair = query.substring(start, end).replace('+', ' ');
             int nameEnd = findEnd(pair, '=', 0);
             if (!pair.isEmpty()) {
                 String value = pair.substring(Math.min(nameEnd + 1, pair.length()));
-                parameters.put(decodeComponent(pair.substring(0, nameEnd)), decodeComponent(value));
+                parameters.add(Map.entry(decodeComponent(pair.substring(0, nameEnd)), decodeComponent(value)));
             }
             start = end + 1;
         }

@@ -5,6 +5,8 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Units;
 import io.netty.handler.codec.http.HttpRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -17,6 +19,7 @@ public final class RestRequest {
     /** Longer timeouts are shortened, so that a deadline in nanoseconds cannot overflow. */
     private static final Duration MAX_DURATION = Duration.ofDays(365);
 
+    private final AccessControl accessControl;
     private final HttpRequest head;
     private final RequestTarget target;
     private final Route route;
@@ -25,12 +28,14 @@ public final class RestRequest {
     private final CompletableFuture<Void> disconnection;
 
     RestRequest(
+            AccessControl accessControl,
             HttpRequest head,
             RequestTarget target,
             Route route,
             byte[] body,
             RequestBudget.Reservation reservation,
             CompletableFuture<Void> disconnection) {
+        this.accessControl = accessControl;
         this.head = head;
         this.target = target;
         this.route = route;
@@ -65,6 +70,25 @@ public final class RestRequest {
                     "index lists and wildcards are not supported, expected one index name, got [" + indexName + "]");
         }
         return indexName;
+    }
+
+    /** Returns the current role of the request's key, or throws status 401 or 403 if it no longer allows the request. */
+    public Access authorizeRequest() {
+        return accessControl.authorizeRequest(head, route);
+    }
+
+    /** Parses every occurrence of a parameter and of a header. {@code parser} throws {@link IllegalArgumentException}. */
+    public <T> List<T> parseAllValues(String parameterName, String headerName, Function<String, T> parser) {
+        List<T> values = new ArrayList<>();
+        for (Map.Entry<String, String> pair : target.queryPairs()) {
+            if (pair.getKey().equals(parameterName)) {
+                values.add(parseValue(parameterName, pair.getValue(), parser));
+            }
+        }
+        head.headers()
+                .valueStringIterator(headerName)
+                .forEachRemaining(text -> values.add(parseValue(headerName, text, parser)));
+        return values;
     }
 
     public @Nullable String findHeader(String name) {

@@ -9,11 +9,10 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadPoint;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The freshness parameters and headers of a read, and the headers of its response. Immutable. */
 public final class ReadProtocol {
@@ -25,26 +24,17 @@ public final class ReadProtocol {
         defaultTimeout = settings.get(CoreSettings.FRESHNESS_TIMEOUT);
     }
 
-    /** A demand that is given both as a parameter and as a header takes the stricter value. */
+    /** A demand that is given several times, as a parameter or as a header, takes the strictest value. */
     public FreshnessDemand parseDemand(RestRequest request) {
-        Long headerWatermark = parseHeader(request, "X-Tidemark-Min-Watermark", ReadProtocol::parseWatermark);
-        long minWatermark = Math.max(
-                request.getParameter("min_watermark", ReadProtocol::parseWatermark, 0L),
-                headerWatermark == null ? 0 : headerWatermark);
-        Duration maxLag = request.findParameter("max_lag", Units::parseDuration);
-        Duration headerLag = parseHeader(request, "X-Tidemark-Max-Lag", Units::parseDuration);
-        if (maxLag == null || (headerLag != null && headerLag.compareTo(maxLag) < 0)) {
-            maxLag = headerLag;
-        }
+        List<Long> watermarks =
+                request.parseAllValues("min_watermark", "X-Tidemark-Min-Watermark", ReadProtocol::parseWatermark);
+        List<Duration> lags = request.parseAllValues("max_lag", "X-Tidemark-Max-Lag", Units::parseDuration);
+        long minWatermark = watermarks.isEmpty() ? 0 : Collections.max(watermarks);
+        Duration maxLag = lags.isEmpty() ? null : Collections.min(lags);
         Duration timeout = request.getDuration("freshness_timeout", defaultTimeout);
         return minWatermark == 0 && maxLag == null
                 ? FreshnessDemand.NONE
                 : new FreshnessDemand(minWatermark, maxLag, timeout);
-    }
-
-    private static <T> @Nullable T parseHeader(RestRequest request, String name, Function<String, T> parser) {
-        String text = request.findHeader(name);
-        return text == null ? null : RestRequest.parseValue(name, text, parser);
     }
 
     private static long parseWatermark(String text) {

@@ -24,6 +24,7 @@ public final class ReadRoutes {
 
     private interface BodyRead {
         CompletableFuture<ReadResponse> executeRead(
+                ReadOperations operations,
                 @Nullable String indexName,
                 Map<String, String> parameters,
                 byte[] body,
@@ -51,10 +52,10 @@ public final class ReadRoutes {
     public List<Route> listRoutes() {
         List<Route> routes = new ArrayList<>();
         for (String prefix : List.of("GET|POST /{index}/", "GET|POST /", "GET|POST /_all/")) {
-            routes.add(createBodyRoute(prefix + "_search", operations::search));
-            routes.add(createBodyRoute(prefix + "_count", operations::count));
-            routes.add(createBodyRoute(prefix + "_mget", operations::multiGet));
-            routes.add(createBodyRoute(prefix + "_msearch", operations::multiSearch));
+            routes.add(createBodyRoute(prefix + "_search", ReadOperations::search));
+            routes.add(createBodyRoute(prefix + "_count", ReadOperations::count));
+            routes.add(createBodyRoute(prefix + "_mget", ReadOperations::multiGet));
+            routes.add(createBodyRoute(prefix + "_msearch", ReadOperations::multiSearch));
         }
         routes.add(createDocumentRoute("GET|HEAD /{index}/_doc/{id}", operations::getDocument));
         routes.add(createDocumentRoute("GET|HEAD /{index}/_source/{id}", operations::getSource));
@@ -81,10 +82,16 @@ public final class ReadRoutes {
             routes.add(Route.of(
                             "GET|POST" + path,
                             Access.READ,
-                            Set.of("scroll", "scroll_id", "rest_total_hits_as_int"),
+                            Route.addParameters(
+                                    ReadProtocol.FRESHNESS_PARAMETERS, "scroll", "scroll_id", "rest_total_hits_as_int"),
                             request -> formatResponse(
                                     request,
-                                    operations.continueScroll(parseScrollRequest(request), request::reserveMemory)))
+                                    operations
+                                            .withRole(request::authorizeRequest)
+                                            .continueScroll(
+                                                    parseScrollRequest(request),
+                                                    protocol.parseDemand(request),
+                                                    request::reserveMemory)))
                     .withBody());
             routes.add(Route.of(
                             "DELETE" + path,
@@ -123,6 +130,7 @@ public final class ReadRoutes {
                     return formatResponse(
                             request,
                             read.executeRead(
+                                    operations.withRole(request::authorizeRequest),
                                     request.findIndexName(),
                                     selectParameters(request),
                                     request.getBody(),

@@ -21,13 +21,23 @@ final class ComposedSearch {
 
     static CompletableFuture<ResponseWriter> executeSearch(
             Search search, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) {
-        if (!search.body().has("collapse")
-                && !search.body().has("suggest")
-                && !TopHitsSearches.hasTopHits(search.body())) {
+        if (!isComposed(search)) {
             return new SearchOperation(search, task, session, limits, responseByteCount).executeSearch();
         }
-        SubSearches searches = new SubSearches(search, task, session, limits, responseByteCount);
-        ObjectNode body = TopHitsSearches.removeTopHits(search.body());
+        return composeResponse(new SubSearches(search, task, session, limits, responseByteCount), search.body())
+                .thenApply(result -> createWriter(200, search.indexName(), result));
+    }
+
+    static boolean isComposed(Search search) {
+        return search.body().has("collapse")
+                || search.body().has("suggest")
+                || TopHitsSearches.hasTopHits(search.body());
+    }
+
+    /** {@code pageBody} is the body of the parent of {@code searches}, possibly with another sort or count. */
+    static CompletableFuture<ObjectNode> composeResponse(SubSearches searches, ObjectNode pageBody) {
+        Search search = searches.parent();
+        ObjectNode body = TopHitsSearches.removeTopHits(pageBody);
         JsonNode collapse = body.remove("collapse");
         JsonNode suggest = body.remove("suggest");
         TopHitsSearches topHits = new TopHitsSearches(searches);
@@ -48,7 +58,7 @@ final class ComposedSearch {
                     searches.inspectShards(null, suggest),
                     (result, shards) -> addSuggestions(result, suggesters, shards, search.typedKeys()));
         }
-        return response.thenApply(result -> createWriter(200, search.indexName(), result));
+        return response;
     }
 
     /** The values are serialized here, because the response may be rendered on a transport thread. */

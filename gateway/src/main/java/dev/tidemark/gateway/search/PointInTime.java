@@ -12,6 +12,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Units;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.ReplicaUnavailableException;
@@ -35,10 +36,14 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A watermark whose views the index nodes of one region keep open. Its id holds all that a gateway needs to know. */
-record PointInTime(String indexName, long indexId, int generation, long watermark, long id) {
+/**
+ * A watermark whose views the index nodes of one region keep open. Its id holds all that a gateway needs to know.
+ *
+ * @param requestScoped see {@link PointInTimeRequest}
+ */
+record PointInTime(String indexName, long indexId, int generation, long watermark, long id, boolean requestScoped) {
     private static final int MAX_CLOSED_COUNT = 100;
-    private static final Duration MAX_KEEP_ALIVE = Duration.ofMinutes(10);
+    static final Duration MAX_KEEP_ALIVE = Duration.ofMinutes(10);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
     static PointInTime createPoint(String indexName, ReadSession session) {
@@ -48,7 +53,30 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                 index.id(),
                 session.getActiveGeneration(index).publicNumber(),
                 session.getWatermark(),
-                ThreadLocalRandom.current().nextLong());
+                ThreadLocalRandom.current().nextLong(),
+                false);
+    }
+
+    PointInTime scopeToRequest() {
+        return new PointInTime(indexName, indexId, generation, watermark, id, true);
+    }
+
+    /** Throws status 412 unless this point meets {@code demand}, as {@code current} does. Its lag is unknown once the region has advanced. */
+    void checkDemand(FreshnessDemand demand, ReadSession current) {
+        if (watermark < demand.minWatermark()) {
+            throw new ApiException(
+                    412,
+                    "stale_region_exception",
+                    "the point in time has the watermark " + watermark + ", below min_watermark "
+                            + demand.minWatermark());
+        }
+        if (demand.maxLag() != null && watermark != current.getWatermark()) {
+            throw new ApiException(
+                    412,
+                    "stale_region_exception",
+                    "the lag of the point in time at watermark " + watermark
+                            + " is unknown, so it cannot meet max_lag");
+        }
     }
 
     static PointInTime decodeId(String text) {
@@ -60,7 +88,8 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                         Long.parseLong(parts[2]),
                         Integer.parseInt(parts[3]),
                         Long.parseLong(parts[4]),
-                        Long.parseLong(parts[5]));
+                        Long.parseLong(parts[5]),
+                        false);
             }
             throw new IllegalArgumentException("expected format version 1");
         } catch (IllegalArgumentException e) {
@@ -182,7 +211,7 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                 .call(
                         new Address(node, Role.INDEX),
                         Lane.REQUEST,
-                        new PointInTimeRequest(id, watermark, shardsToOpen, keepAliveMillis),
+                        new PointInTimeRequest(id, watermark, shardsToOpen, keepAliveMillis, requestScoped),
                         CALL_TIMEOUT)
                 .thenApply(PointInTimeRequest.HeldShards::shards);
     }

@@ -5,6 +5,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.DocumentRecord.Put;
+import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadResult;
@@ -18,6 +19,7 @@ import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,17 +50,68 @@ public final class ReadOperations {
     private final RegionReader regionReader;
     private final SearchLimits limits;
     private final Counter repeatCounter;
+    private final Supplier<Access> roleSupplier;
 
     /** A parsed request: the index whose generation it reports, and one attempt of it. */
     private record Read(
             String indexName, BiFunction<ReadTask, ReadSession, CompletableFuture<ResponseWriter>> attempt) {}
 
     public ReadOperations(RoleContext context, RegionReader regionReader, Executor workers) {
+        this(
+                context,
+                regionReader,
+                workers,
+                SearchLimits.readLimits(context.settings()),
+                context.metrics().counter("tidemark.search.repeated"),
+                () -> Access.READ);
+    }
+
+    private ReadOperations(
+            RoleContext context,
+            RegionReader regionReader,
+            Executor workers,
+            SearchLimits limits,
+            Counter repeatCounter,
+            Supplier<Access> roleSupplier) {
         this.context = context;
         this.workers = workers;
         this.regionReader = regionReader;
-        this.limits = SearchLimits.readLimits(context.settings());
-        repeatCounter = context.metrics().counter("tidemark.search.repeated");
+        this.limits = limits;
+        this.repeatCounter = repeatCounter;
+        this.roleSupplier = roleSupplier;
+    }
+
+    /** Returns these operations for a client whose role may exceed {@code read}. Only a read that needs more calls {@code newRoleSupplier}. */
+    public ReadOperations withRole(Supplier<Access> newRoleSupplier) {
+        return new ReadOperations(context, regionReader, workers, limits, repeatCounter, newRoleSupplier);
+    }
+
+    /** The result pins nothing before its first page. It must be closed, or it expires {@code keepAlive} after a page starts. */
+    public SnapshotSearch createSnapshotSearch(String indexName, Duration keepAlive) {
+        return new SnapshotSearch(context, indexName, keepAlive.plus(limits.timeout()));
+    }
+
+    /** Searches the watermark of the first successful page of {@code snapshot}. Only that page needs to meet {@code demand}. */
+    public CompletableFuture<ReadResponse> searchSnapshot(
+            SnapshotSearch snapshot, ObjectNode body, FreshnessDemand demand, LongConsumer memoryReserver) {
+        return executeRead(
+                        snapshot.isPinned() ? FreshnessDemand.NONE : demand,
+                        memoryReserver,
+                        workers,
+                        () -> new Read(
+                                snapshot.getIndexName(),
+                                (task, session) -> snapshot.openSession(task, session)
+                                        .thenComposeAsync(
+                                                pinned -> new SearchOperation(
+                                                                ReadRequests.parseSearch(
+                                                                        snapshot.getIndexName(), Map.of(), body, null),
+                                                                task,
+                                                                pinned,
+                                                                limits,
+                                                                new AtomicLong())
+                                                        .executeSearch(),
+                                                workers)))
+                .thenApply(snapshot::recordResponse);
     }
 
     public CompletableFuture<ReadResponse> search(
@@ -109,8 +162,9 @@ public final class ReadOperations {
     }
 
     /** {@code request} has the properties of the body and the URL parameters. */
-    public CompletableFuture<ReadResponse> continueScroll(ObjectNode request, LongConsumer memoryReserver) {
-        return executeRead(FreshnessDemand.NONE, memoryReserver, workers, () -> {
+    public CompletableFuture<ReadResponse> continueScroll(
+            ObjectNode request, FreshnessDemand demand, LongConsumer memoryReserver) {
+        return executeRead(demand, memoryReserver, workers, () -> {
             ReadParameters parameters = new ReadParameters(request);
             Scroll scroll = Scroll.decodeId(parameters.reader.getString("scroll_id"));
             long keepAliveMillis = PointInTime.parseKeepAliveMillis(parameters.reader.getString("scroll", "0"));
@@ -118,9 +172,10 @@ public final class ReadOperations {
             parameters.getFlag("rest_total_hits_as_int");
             parameters.reader.rejectUnreadKeys();
             Search search = ReadRequests.parseSearch(scroll.point().indexName(), Map.of(), scroll.body(), null);
-            return new Read(
-                    search.indexName(),
-                    (task, session) -> readScrollPage(scroll, search, keepAliveMillis, task, session));
+            return new Read(search.indexName(), (task, session) -> {
+                scroll.point().checkDemand(demand, session);
+                return readScrollPage(scroll, search, keepAliveMillis, task, session);
+            });
         });
     }
 
@@ -322,9 +377,10 @@ public final class ReadOperations {
     }
 
     private static Read createLookupRead(List<Item> items, Function<DocumentLookup, ResponseWriter> renderer) {
-        return new Read(
-                items.getFirst().indexName(),
-                (_, session) -> DocumentLookup.lookUpDocuments(session, items).thenApply(renderer));
+        return new Read(items.getFirst().indexName(), (task, session) -> {
+            items.forEach(item -> task.checkSourceAccess(item.source()));
+            return DocumentLookup.lookUpDocuments(session, items).thenApply(renderer);
+        });
     }
 
     private Executor selectExecutor(byte[] body) {
@@ -334,7 +390,7 @@ public final class ReadOperations {
     /** {@code executor} starts each attempt and renders the response, which for a lookup includes its source filter. */
     private CompletableFuture<ReadResponse> executeRead(
             FreshnessDemand demand, LongConsumer memoryReserver, Executor executor, Supplier<Read> parser) {
-        ReadTask task = new ReadTask(context.loop(), repeatCounter, workers, memoryReserver);
+        ReadTask task = new ReadTask(context.loop(), repeatCounter, workers, memoryReserver, roleSupplier);
         Read read;
         try {
             read = parser.get();

@@ -2,11 +2,14 @@ package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.gateway.http.Access;
+import dev.tidemark.index.search.SourceFilter;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** What all attempts and items of one client request share. Thread-safe. */
 final class ReadTask {
@@ -16,11 +19,18 @@ final class ReadTask {
     private final Counter repeatCounter;
     private final Executor workers;
     private final LongConsumer memoryReserver;
+    private final Supplier<Access> roleSupplier;
     private final long startNanos;
     private volatile boolean cancelled;
     private volatile boolean laterRoundFailed;
 
-    ReadTask(EventLoop clock, Counter repeatCounter, Executor workers, LongConsumer memoryReserver) {
+    ReadTask(
+            EventLoop clock,
+            Counter repeatCounter,
+            Executor workers,
+            LongConsumer memoryReserver,
+            Supplier<Access> roleSupplier) {
+        this.roleSupplier = roleSupplier;
         this.workers = workers;
         this.memoryReserver = memoryReserver;
         this.repeatCounter = repeatCounter;
@@ -36,6 +46,14 @@ final class ReadTask {
     /** Counts heap that the request is about to use against the gateway's budget, or throws status 413 or 429. */
     void reserveMemory(long byteCount) {
         memoryReserver.accept(byteCount);
+    }
+
+    /** Throws status 403 if {@code filter} returns fields that the mapping hides from the request's role. */
+    void checkSourceAccess(SourceFilter filter) {
+        if (filter.ignoresMapping() && roleSupplier.get() != Access.ADMIN) {
+            throw new ApiException(
+                    403, "security_exception", "[_source.ignore_mapping] needs an API key with the role [admin]");
+        }
     }
 
     long getId() {

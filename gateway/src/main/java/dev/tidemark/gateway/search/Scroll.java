@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.index.search.sort.SortParser;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,9 +31,10 @@ record Scroll(PointInTime point, ObjectNode body, @Nullable JsonNode total, long
         if (reader.getInt("from", 0, 0, Integer.MAX_VALUE) > 0
                 || reader.getInt("size", 1, 0, Integer.MAX_VALUE) == 0
                 || body.hasNonNull("search_after")
+                || body.has("collapse")
                 || search.json().length > MAX_BODY_BYTES) {
-            throw reader.createError(
-                    "takes no [from], [search_after], [size] of 0, or body of more than " + MAX_BODY_BYTES + " bytes");
+            throw reader.createError("takes no [from], [search_after], [collapse], [size] of 0, or body of more than "
+                    + MAX_BODY_BYTES + " bytes");
         }
         List<JsonNode> requestedSort = reader.listNodes("sort");
         ArrayNode sort = body.putArray("sort").addAll(requestedSort);
@@ -57,17 +59,27 @@ record Scroll(PointInTime point, ObjectNode body, @Nullable JsonNode total, long
 
     CompletableFuture<ResponseWriter> readPage(SubSearches searches) {
         searches.task().setNowMillis(nowMillis);
-        return searches.executeSearch(body.deepCopy()).thenApply(response -> {
+        return ComposedSearch.composeResponse(searches, body).thenApply(response -> {
             ObjectNode hits = response.withObjectProperty("hits");
             if (total != null) {
                 hits.set("total", total);
             }
             ObjectNode nextBody =
-                    body.deepCopy().put("track_total_hits", false).remove(List.of("aggs", "aggregations"));
+                    body.deepCopy().put("track_total_hits", false).remove(List.of("aggs", "aggregations", "suggest"));
+            List<JsonNode> requestedSort = body.path("sort")
+                    .valueStream()
+                    .limit(Math.max(0, body.path("sort").size() - 1))
+                    .toList();
+            boolean relevanceOrder = new SortParser(searches.getSchema())
+                    .parseOrder(requestedSort, null)
+                    .isRelevanceOrder();
             for (JsonNode hit : hits.get("hits")) {
                 if (hit.get("sort") instanceof ArrayNode sort) {
                     nextBody.set("search_after", sort.deepCopy());
                     sort.remove(sort.size() - 1);
+                }
+                if (relevanceOrder) {
+                    ((ObjectNode) hit).remove("sort");
                 }
             }
             byte[] state = Json.MAPPER.writeValueAsBytes(Json.MAPPER

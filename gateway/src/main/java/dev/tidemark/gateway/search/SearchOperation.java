@@ -58,6 +58,7 @@ final class SearchOperation {
         Generation generation = session.getActiveGeneration(index);
         definition = SearchDefinition.parseSearch(
                 search.body(), Schema.of(generation.layout()), limits, task.getNowMillis());
+        task.checkSourceAccess(definition.hitFields().source());
         shards = index.listShards(generation);
         concreteIndexName = index.name();
         definition.checkQueries(search.json().length, Schema.of(generation.layout()), limits, task.getNowMillis());

@@ -11,11 +11,12 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.region.ReadProtocol;
 import dev.tidemark.gateway.search.ReadOperations;
 import dev.tidemark.gateway.search.ReadResponse;
+import dev.tidemark.gateway.search.SnapshotSearch;
 import dev.tidemark.home.api.WriteCondition;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteResult;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +26,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * One {@code _delete_by_query}. It pages through the matches in the order of their writes, up to the watermark of its
- * first page, and deletes each on the condition that it is unchanged. Pages follow each other, so no lock is needed.
+ * One {@code _delete_by_query}. It pages through the matches of one snapshot in the order of their writes, and deletes each on the condition that it is unchanged. Pages follow each other, so no lock is needed.
  */
 final class DeleteByQuery {
     static final Set<String> PARAMETERS = Route.addParameters(
@@ -47,17 +47,21 @@ final class DeleteByQuery {
 
     private static final int PAGE_SIZE = 1000;
 
+    /** Lets the snapshot outlast a pause of the gateway between two pages. */
+    private static final Duration KEEP_ALIVE_MARGIN = Duration.ofMinutes(1);
+
     private final RestRequest request;
     private final ReadOperations reads;
     private final WriteForwarder forwarder;
     private final WriteOptions options;
+    private final SnapshotSearch snapshot;
     private final ObjectNode search = Json.MAPPER.createObjectNode();
     private final int pageSize;
     private final boolean proceedOnConflict;
     private final long maxDeletedCount;
     private final ArrayNode failures = Json.MAPPER.createArrayNode();
     private String indexName;
-    private long watermark = Long.MAX_VALUE;
+
     private long generation;
     private long matchCount;
     private long deletedCount;
@@ -77,6 +81,7 @@ final class DeleteByQuery {
         this.options = new WriteOptions(WriteOptions.Refresh.FALSE, options.timeout());
         pageSize = Math.min(PAGE_SIZE, maxResultWindow);
         indexName = request.getIndexName();
+        snapshot = reads.createSnapshotSearch(indexName, options.timeout().plus(KEEP_ALIVE_MARGIN));
         ObjectNode json = request.parseBodyObject();
         for (String name :
                 List.of("conflicts", "max_docs", "wait_for_completion", "requests_per_second", "ignore_unavailable")) {
@@ -100,18 +105,19 @@ final class DeleteByQuery {
 
     /** Returns the position of the last saved delete, or 0. */
     CompletableFuture<Long> deleteMatches(FreshnessDemand demand, Executor workers) {
-        byte[] body =
-                Json.MAPPER.writeValueAsBytes(search.put("size", Math.min(pageSize, maxDeletedCount - deletedCount)));
+        return deleteRemainingMatches(demand, workers).whenComplete((_, _) -> snapshot.closePoint());
+    }
+
+    private CompletableFuture<Long> deleteRemainingMatches(FreshnessDemand demand, Executor workers) {
+        long size = Math.min(pageSize, maxDeletedCount - deletedCount);
         // A page has at most PAGE_SIZE ids, and is released before the next one.
-        return reads.search(indexName, Map.of(), body, demand, _ -> {})
+        return reads.searchSnapshot(snapshot, search.put("size", size), demand, _ -> {})
                 .thenComposeAsync(
                         response -> {
                             JsonNode page = Json.MAPPER.readTree(response.body());
                             checkPage(response, page);
-                            List<JsonNode> hits = page.at("/hits/hits")
-                                    .valueStream()
-                                    .filter(hit -> hit.at("/sort/0").asLong() <= watermark)
-                                    .toList();
+                            List<JsonNode> hits =
+                                    page.at("/hits/hits").valueStream().toList();
                             if (hits.isEmpty()) {
                                 return CompletableFuture.completedFuture(lastSeqNo);
                             }
@@ -125,9 +131,10 @@ final class DeleteByQuery {
                                             results -> {
                                                 countResults(deletes, results);
                                                 return failures.isEmpty()
+                                                                && hits.size() == size
                                                                 && deletedCount < maxDeletedCount
                                                                 && !request.isDisconnected()
-                                                        ? deleteMatches(FreshnessDemand.NONE, workers)
+                                                        ? deleteRemainingMatches(demand, workers)
                                                         : CompletableFuture.completedFuture(lastSeqNo);
                                             },
                                             workers);
@@ -136,22 +143,31 @@ final class DeleteByQuery {
     }
 
     private void checkPage(ReadResponse response, JsonNode page) {
-        String progress = deletedCount == 0 ? "" : "; " + deletedCount + " documents were deleted before that";
+        if (batchCount > 0 && response.generation() != generation && response.generation() != 0) {
+            throw createError(
+                    409, "rebuild_conflict_exception", "index [" + indexName + "] switched to another generation");
+        }
+        generation = response.generation();
         if (response.status() != 200) {
-            throw new ApiException(
-                    response.status(),
-                    page.at("/error/type").asString(),
-                    page.at("/error/reason").asString() + progress);
+            String type = page.at("/error/type").asString();
+            String reason = page.at("/error/reason").asString();
+            // A client would take status 404 for an index without matches, and repeat the request after a 503.
+            throw type.equals("search_context_missing_exception")
+                    ? createError(409, type, "the request has lost its snapshot: " + reason)
+                    : createError(response.status(), type, reason);
         }
-        if (batchCount == 0) {
-            watermark = response.point().tick().seqNo();
-            generation = response.generation();
-        } else if (response.generation() != generation) {
-            throw new ApiException(
-                    409,
-                    "rebuild_conflict_exception",
-                    "index [" + indexName + "] switched to another generation" + progress);
+        try {
+            request.authorizeRequest();
+        } catch (ApiException e) {
+            throw createError(e.getStatus(), e.getType(), e.getReason());
         }
+    }
+
+    private ApiException createError(int status, String type, String reason) {
+        return new ApiException(
+                status,
+                type,
+                deletedCount == 0 ? reason : reason + "; " + deletedCount + " documents were deleted before that");
     }
 
     private WriteOperation createDelete(JsonNode hit) {

@@ -127,6 +127,29 @@ class HttpSecurityTest {
     }
 
     @Test
+    void refusesARequestWhoseKeyIsRevokedBeforeItsBodyEnds() throws IOException {
+        settings.put("http.transfer_timeout", "2m");
+        startSecureServer();
+        try (RawConnection connection = openConnection()) {
+            connection.sendText(RawConnection.formatHead(
+                    "POST /_write",
+                    2,
+                    "Authorization: Bearer write-key",
+                    "Content-Type: application/json",
+                    "Expect: 100-continue"));
+            assertThat(connection.readResponse().status()).isEqualTo(100);
+            Files.writeString(directory.resolve("api-keys.txt"), ApiKeys.formatLine("new", Access.READ, "new-key"));
+            await().atMost(Duration.ofSeconds(30))
+                    .until(() -> execute("POST /_write", "Authorization: Bearer write-key")
+                                    .status()
+                            == 401);
+            connection.sendText("{}");
+            assertThat(connection.readResponse().status()).isEqualTo(401);
+            assertThat(connection.awaitEndOfStream()).isTrue();
+        }
+    }
+
+    @Test
     void closesConnectionsThatNeverCompleteTheirFirstHeader() throws IOException {
         settings.put("http.transfer_timeout", "2s");
         startSecureServer();

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord.Put;
@@ -14,6 +15,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -91,6 +93,19 @@ class ReplicaScoresTest {
             for (SearchFixture replica : REPLICAS) {
                 assertThat(replica.executeSearch(body).required("hits")).isEqualTo(expected);
             }
+        }
+    }
+
+    /** The expected score is that of OpenSearch 3.5. */
+    @Test
+    void countsAKeywordWithNormsAndFrequenciesAsOneToken() throws IOException {
+        try (SmallIndex index = new SmallIndex(
+                "",
+                "'tag': {'type': 'keyword', 'norms': true, 'index_options': 'freqs'}",
+                "{'tag': 'wool'}",
+                "{'tag': 'silk'}")) {
+            assertThat(index.searchScores("{'fuzzy': {'tag': 'wool'}}"))
+                    .containsExactly(new double[] {0.31506687}, within(1e-6));
         }
     }
 }

@@ -33,12 +33,44 @@ class ScrollTest {
                 page.at("/hits/hits").forEach(hit -> ids.add(hit.get("_id").asString()));
                 Thread.sleep(2);
                 response = operations.continueScroll(
-                        Json.MAPPER.createObjectNode().set("scroll_id", page.get("_scroll_id")), _ -> {});
+                        Json.MAPPER.createObjectNode().set("scroll_id", page.get("_scroll_id")),
+                        FreshnessDemand.NONE,
+                        _ -> {});
             }
             JsonNode lastPage = Json.MAPPER.readTree(response.join().body());
 
             assertThat(ids).doesNotHaveDuplicates().hasSize(PAGE_COUNT * PAGE_SIZE);
             assertThat(lastPage.at("/hits/hits")).hasToString("[]");
+        }
+    }
+
+    @Test
+    void returnsTopHitsAndSuggestionsWithTheFirstPageAndNoUnrequestedSortValues() throws IOException {
+        try (SmallIndex index =
+                new SmallIndex("", "'title': {'type': 'text'}", "{'title': 'wool'}", "{'title': 'silk'}")) {
+            ReadOperations operations = index.fixture.operations;
+            byte[] body = Json.MAPPER.writeValueAsBytes(SearchFixture.parseJson("""
+                    {'size': 1, 'query': {'match_all': {}}, 'aggs': {'first': {'top_hits': {'size': 1}}},
+                     'suggest': {'words': {'text': 'wooll', 'term': {'field': 'title'}}}}"""));
+            JsonNode first = Json.MAPPER.readTree(operations
+                    .search("items", Map.of("scroll", "10m"), body, FreshnessDemand.NONE, _ -> {})
+                    .join()
+                    .body());
+            assertThat(first.at("/aggregations/first/hits/hits"))
+                    .as("%s", first)
+                    .hasSize(1);
+            assertThat(first.at("/suggest/words/0/options/0/text").asString()).isEqualTo("wool");
+            JsonNode second = Json.MAPPER.readTree(operations
+                    .continueScroll(
+                            Json.MAPPER.createObjectNode().set("scroll_id", first.get("_scroll_id")),
+                            FreshnessDemand.NONE,
+                            _ -> {})
+                    .join()
+                    .body());
+            assertThat(second.findValuesAsString("_id")).containsExactly("2");
+            assertThat(second.has("suggest")).isFalse();
+            assertThat(List.of(first, second))
+                    .allMatch(page -> page.findValues("sort").isEmpty());
         }
     }
 }

@@ -17,6 +17,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.Tick;
@@ -32,6 +33,7 @@ import dev.tidemark.index.IndexRole;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.runtime.IndexMetrics;
+import dev.tidemark.index.search.PointInTimeRequest;
 import dev.tidemark.index.search.ShardSearchRequest;
 import dev.tidemark.index.search.ShardSearchService;
 import dev.tidemark.index.store.ShardStorage;
@@ -60,7 +62,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -79,11 +83,13 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     static final long WATERMARK = 1_000_000;
 
     final ReadOperations operations;
+    final RoleContext context;
     final MeterRegistry metrics;
     final AtomicInteger openViewCount = new AtomicInteger();
     final AtomicInteger workerTaskCount = new AtomicInteger();
     final AtomicInteger exhaustiveRequestCount = new AtomicInteger();
     final AtomicInteger fetchCount = new AtomicInteger();
+    final Set<Long> nowMillisValues = ConcurrentHashMap.newKeySet();
     final List<ShardId> failedShards = new CopyOnWriteArrayList<>();
     final List<ShardId> verifiedShards = new CopyOnWriteArrayList<>();
 
@@ -98,6 +104,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     volatile boolean retriesOnce;
 
+    private volatile long watermark = WATERMARK;
     private final Layout layout;
     private final Catalog catalog;
     private volatile List<IndexSearcher> searchers = new ArrayList<>();
@@ -139,7 +146,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 Settings.DEFAULTS);
         RoleContext simulated =
                 new SimulatedNetwork(new Simulation(0), topology).startRole("eu-1", Role.INDEX, new Settings(settings));
-        RoleContext context = new RoleContext(
+        context = new RoleContext(
                 simulated.node(),
                 simulated.membership(),
                 simulated.settings(),
@@ -184,11 +191,21 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         return ((LuceneSnapshot) writer.openSnapshot()).getSearcher();
     }
 
-    /** Applies {@code puts} as the next tick, which searches then read. */
-    void applyTick(List<Put> puts) throws IOException {
-        for (Put put : puts) {
-            writers.get(HashRange.findShard(HashRange.hashId(put.id()), writers.size()))
-                    .applyRecord(put, ShardWriter.Mode.LIVE);
+    /** Like {@link #applyTick}, at a higher watermark. The replicas release the previous one at once. */
+    void advanceWatermark(List<? extends DocumentRecord> records) {
+        try {
+            applyTick(records);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        watermark = WATERMARK + searchersByTick.size();
+    }
+
+    /** Applies {@code records} as the next tick, which searches then read. */
+    void applyTick(List<? extends DocumentRecord> records) throws IOException {
+        for (DocumentRecord record : records) {
+            writers.get(HashRange.findShard(HashRange.hashId(record.id()), writers.size()))
+                    .applyRecord(record, ShardWriter.Mode.LIVE);
         }
         List<IndexSearcher> opened = new ArrayList<>();
         for (ShardWriter writer : writers) {
@@ -222,9 +239,10 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     @Override
     public <T> CompletableFuture<ReadResult<T>> read(
             FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation) {
-        ReadPoint point = new ReadPoint("eu", new Tick(WATERMARK, 1, 1), catalog, 12L, false);
-        CompletableFuture<T> attempt = operation.apply(this);
-        return (retriesOnce ? attempt.exceptionallyCompose(_ -> operation.apply(this)) : attempt)
+        ReadPoint point = new ReadPoint("eu", new Tick(watermark, 1, 1), catalog, 12L, false);
+        ReadSession session = new FixedSession(this, point.tick().seqNo());
+        CompletableFuture<T> attempt = operation.apply(session);
+        return (retriesOnce ? attempt.exceptionallyCompose(_ -> operation.apply(session)) : attempt)
                 .handle((value, failure) -> {
                     if (failure != null && !(Futures.unwrapFailure(failure) instanceof ApiException)) {
                         throw new AssertionError(failure);
@@ -242,7 +260,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     @Override
     public long getWatermark() {
-        return WATERMARK;
+        return watermark;
     }
 
     @Override
@@ -289,7 +307,20 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         Collections.copy(searchers, other.searchers);
     }
 
+    /** Closes the point in time that was opened last, if any, as a restart of its replicas would. */
+    void closeLastPoint() {
+        PointInTimeRequest opened = endpoint.lastOpenedPoint;
+        if (opened != null) {
+            callNode(new PointInTimeRequest(
+                            opened.id(), opened.watermark(), List.of(), PointInTimeRequest.CLOSE, false))
+                    .join();
+        }
+    }
+
     private <R> CompletableFuture<R> callNode(Request<R> request) {
+        if (request instanceof ShardSearchRequest search) {
+            nowMillisValues.add(search.nowMillis());
+        }
         if (request instanceof ShardSearchRequest search && search.exhaustive() && search.fetch() == null) {
             exhaustiveRequestCount.incrementAndGet();
         }
@@ -298,6 +329,10 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     @Override
     public Optional<ShardView> acquireView(ShardId shard, long seqNo) {
+        if (seqNo != watermark) {
+            return Optional.empty();
+        }
+        List<IndexSearcher> tickSearchers = searchers;
         openViewCount.incrementAndGet();
         return Optional.of(new ShardView() {
             @Override
@@ -313,7 +348,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
             @Override
             public IndexSearcher getSearcher() {
                 searcherHook.run();
-                return searchers.get(shard.shardNumber());
+                return tickSearchers.get(shard.shardNumber());
             }
 
             @Override
@@ -345,9 +380,39 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         }
     }
 
+    private record FixedSession(SearchFixture fixture, long watermark) implements ReadSession {
+        @Override
+        public long getWatermark() {
+            return watermark;
+        }
+
+        @Override
+        public Catalog getCatalog() {
+            return fixture.getCatalog();
+        }
+
+        @Override
+        public Generation getActiveGeneration(IndexMetadata index) {
+            return fixture.getActiveGeneration(index);
+        }
+
+        @Override
+        public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
+                List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
+            return fixture.scatter(shards, laterRound, requestFactory);
+        }
+
+        @Override
+        public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
+                List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
+            return fixture.callNodes(requests, replacementFactory);
+        }
+    }
+
     /** Calls the handlers directly, and passes each response through its wire format. */
     private static final class LocalEndpoint implements Endpoint {
         private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
+        private volatile PointInTimeRequest lastOpenedPoint;
 
         @Override
         public Address getAddress() {
@@ -361,6 +426,10 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
         @Override
         public <R> CompletableFuture<R> call(Address destination, Lane lane, Request<R> request, Duration timeout) {
+            if (request instanceof PointInTimeRequest point
+                    && !point.shardsToOpen().isEmpty()) {
+                lastOpenedPoint = point;
+            }
             return handlers.get(request.getClass())
                     .apply(request)
                     .thenApply(response -> Json.BINARY_MAPPER.readValue(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.record.DocumentRecord.Put;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -57,6 +58,39 @@ class SortValuesTest {
         try (SearchFixture fixture = createFixture("long", values)) {
             JsonNode response = fixture.executeSearch("{'sort': [{'n': {'mode': '%s'}}]}".formatted(mode));
             assertThat(response.at("/hits/hits/0/sort/0").asLong()).isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "long, null",
+        "date, null",
+        "long, 9223372036854775807",
+        "long, -9223372036854775808",
+        "double, null",
+        "float, 7.038531e-26",
+        "float, -7.038531e-26"
+    })
+    void pagesThroughEveryDocumentOfARunOfEqualValues(String type, String value) throws IOException {
+        String[] values = IntStream.range(0, 200)
+                .mapToObj(i -> i % 10 == 0 ? Integer.toString(i) : value)
+                .toArray(String[]::new);
+        try (SearchFixture fixture = createFixture(type, values)) {
+            for (String order : List.of("asc", "desc")) {
+                String sort = "'sort': [{'n': '%s'}, '_doc']".formatted(order);
+                List<String> ids = new ArrayList<>();
+                JsonNode hits = fixture.executeSearch("{" + sort + "}").at("/hits/hits");
+                while (!hits.isEmpty() && ids.size() <= values.length) {
+                    ids.addAll(hits.findValuesAsString("_id"));
+                    hits = fixture.executeSearch("{%s, 'search_after': %s}"
+                                    .formatted(sort, hits.get(hits.size() - 1).get("sort")))
+                            .at("/hits/hits");
+                }
+                assertThat(ids)
+                        .hasSize(values.length)
+                        .isEqualTo(fixture.executeSearch("{'size': 200, " + sort + "}")
+                                .findValuesAsString("_id"));
+            }
         }
     }
 }

@@ -55,7 +55,8 @@ class TopHitsTest {
             'histogram': {'field': 'price', 'interval': 0.1, 'keyed': true} | 34,,,1,,,2
             'histogram': {'field': 'absent', 'interval': 5, 'missing': 7} | 12345
             'date_histogram': {'field': 'created', 'calendar_interval': 'year', 'min_doc_count': 1, 'missing': '2020'} | 4,1235
-            'date_histogram': {'field': 'created', 'fixed_interval': '80m', 'min_doc_count': 1, 'time_zone': 'Europe/Berlin'} | 4,13,2
+            'date_histogram': {'field': 'created', 'fixed_interval': '80m', 'min_doc_count': 1, 'time_zone': 'Europe/Berlin'} | 4,1,23
+            'date_histogram': {'field': 'created', 'calendar_interval': 'day', 'min_doc_count': 1, 'time_zone': 'America/St_Johns', 'offset': 441498000000} | 4,13,2
             'filters': {'filters': {'b': {'term': {'sold': true}}, 'a': {'exists': {'field': 'brand'}}}, 'other_bucket': true} | 123,1,45
             'filters': {'filters': [{'match_none': {}}, {'term': {'stock': 9}}]} | ,2
             """)

@@ -50,7 +50,12 @@ final class HitRenderer implements AutoCloseable {
             }
             fields.source().writeSource(content.source(), fields.schema(), output);
             if (fields.details() != null) {
-                fields.details().writeDetails(content, generator, deadline::throwIfExpired);
+                fields.details()
+                        .writeDetails(
+                                content,
+                                source -> fields.source().applyMappingFilter(source, fields.schema()),
+                                generator,
+                                deadline::throwIfExpired);
             }
             order.writeSortValues(hit.values(), generator);
         });

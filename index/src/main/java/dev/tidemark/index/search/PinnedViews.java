@@ -45,9 +45,11 @@ final class PinnedViews implements ShardViews {
 
         final long watermark;
         final long openedNanos;
+        final boolean requestScoped;
         long lifetimeNanos;
 
-        Point(long watermark, long openedNanos) {
+        Point(long watermark, long openedNanos, boolean requestScoped) {
+            this.requestScoped = requestScoped;
             this.watermark = watermark;
             this.openedNanos = openedNanos;
         }
@@ -68,14 +70,15 @@ final class PinnedViews implements ShardViews {
     synchronized PointInTimeRequest.HeldShards updatePoint(PointInTimeRequest request) {
         long nowNanos = nanoClock.getAsLong();
         if (!points.containsKey(request.id()) && !request.shardsToOpen().isEmpty()) {
-            openPoint(request, new Point(request.watermark(), nowNanos));
+            openPoint(request, new Point(request.watermark(), nowNanos, request.requestScoped()));
         }
         Point point = points.get(request.id());
         if (point == null || point.watermark != request.watermark()) {
             return new PointInTimeRequest.HeldShards(List.of());
         }
         long requestedNanos = nowNanos - point.openedNanos + TimeUnit.MILLISECONDS.toNanos(request.keepAliveMillis());
-        point.lifetimeNanos = Math.clamp(requestedNanos, point.lifetimeNanos, MAX_LIFETIME.toNanos());
+        point.lifetimeNanos = Math.clamp(
+                requestedNanos, point.lifetimeNanos, point.requestScoped ? Long.MAX_VALUE : MAX_LIFETIME.toNanos());
         if (request.keepAliveMillis() == PointInTimeRequest.CLOSE) {
             closePoints(point::equals);
         }
@@ -87,7 +90,9 @@ final class PinnedViews implements ShardViews {
             currentViews.acquireView(shard, request.watermark()).ifPresent(view -> point.views.put(shard, view));
         }
         points.put(request.id(), point);
-        if (points.size() > MAX_POINT_COUNT || computeHeapBytes() > maxHeapBytes) {
+        long clientPointCount =
+                points.values().stream().filter(held -> !held.requestScoped).count();
+        if (clientPointCount > MAX_POINT_COUNT || computeHeapBytes() > maxHeapBytes) {
             closePoints(point::equals);
             throw ApiException.rejected("an index node holds at most " + MAX_POINT_COUNT + " points in time, with "
                     + maxHeapBytes + " bytes of heap");

@@ -9,8 +9,10 @@ import java.util.List;
  *
  * @param shardsToOpen empty unless the point in time is new
  * @param keepAliveMillis the time from now for which it stays open at least, or {@link #CLOSE}
+ * @param requestScoped whether a gateway closes it when a request ends. The limits on the number and the lifetime of clients' points do not apply to it.
  */
-public record PointInTimeRequest(long id, long watermark, List<ShardId> shardsToOpen, long keepAliveMillis)
+public record PointInTimeRequest(
+        long id, long watermark, List<ShardId> shardsToOpen, long keepAliveMillis, boolean requestScoped)
         implements Request<PointInTimeRequest.HeldShards> {
     public static final long CLOSE = -1;
 

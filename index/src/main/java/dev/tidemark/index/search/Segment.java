@@ -1,6 +1,8 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.mapping.KeywordMapping;
+import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.SegmentCache;
@@ -41,7 +43,11 @@ record Segment(ShardView view, CachedSegment data) {
     static CachedShard getCachedShard(ShardView view, SegmentCache cache, BiConsumer<ShardId, Throwable> onFailure) {
         ShardId shard = view.getShard();
         return view.getCachedShard(() -> new CachedShard(
-                cache, shard.indexId(), view.getSearcher(), failure -> onFailure.accept(shard, failure)));
+                cache,
+                shard.indexId(),
+                view.getSearcher(),
+                name -> Schema.of(view.getLayout()).findMapping(name) instanceof KeywordMapping,
+                failure -> onFailure.accept(shard, failure)));
     }
 
     /** Runs {@code read}, and attributes its I/O errors to this segment's shard. */

@@ -74,7 +74,12 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
 
     /** Applies the mapping's {@code _source} patterns, and then this filter's. */
     public byte[] filterSource(byte[] source, Schema schema) {
-        return filterSource(getMappingFilter(schema).filterSource(source));
+        return filterSource(applyMappingFilter(source, schema));
+    }
+
+    /** Returns {@code source} itself if the mapping hides nothing from this filter. */
+    byte[] applyMappingFilter(byte[] source, Schema schema) {
+        return getMappingFilter(schema).filterSource(source);
     }
 
     private SourceFilter getMappingFilter(Schema schema) {

@@ -78,7 +78,7 @@ class PinnedViewsTest implements ShardViews {
     }
 
     private void openPoint(long id) {
-        views.updatePoint(new PointInTimeRequest(id, watermark, List.of(SHARD), 60_000));
+        views.updatePoint(new PointInTimeRequest(id, watermark, List.of(SHARD), 60_000, false));
     }
 
     private void advanceClock(Duration duration) {
@@ -102,13 +102,29 @@ class PinnedViewsTest implements ShardViews {
     @Test
     void extendsAPointOnlyUpToItsMaximumLifetime() {
         openPoint(1);
-        while (!views.updatePoint(new PointInTimeRequest(1, 1, List.of(), 60_000))
+        while (!views.updatePoint(new PointInTimeRequest(1, 1, List.of(), 60_000, false))
                         .shards()
                         .isEmpty()
                 && nowNanos < Duration.ofDays(1).toNanos()) {
             advanceClock(Duration.ofSeconds(30));
         }
         assertThat(Duration.ofNanos(nowNanos)).isEqualTo(PinnedViews.MAX_LIFETIME.plusSeconds(30));
+    }
+
+    @Test
+    void limitsNeitherTheNumberNorTheLifetimeOfRequestScopedPoints() {
+        LongStream.range(0, PinnedViews.MAX_POINT_COUNT).forEach(this::openPoint);
+        views.updatePoint(new PointInTimeRequest(-1, 1, List.of(SHARD), 60_000, true));
+        while (nowNanos < 2 * PinnedViews.MAX_LIFETIME.toNanos()) {
+            advanceClock(Duration.ofSeconds(30));
+            assertThat(views.updatePoint(new PointInTimeRequest(-1, 1, List.of(), 60_000, true))
+                            .shards())
+                    .containsExactly(SHARD);
+        }
+        advanceClock(Duration.ofSeconds(61));
+        assertThat(views.updatePoint(new PointInTimeRequest(-1, 1, List.of(), 60_000, true))
+                        .shards())
+                .isEmpty();
     }
 
     @Test

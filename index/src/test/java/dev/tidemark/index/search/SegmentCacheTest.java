@@ -37,7 +37,7 @@ class SegmentCacheTest {
         SegmentCache cache = createCache(1 << 30);
         ShardView view = shards.openMergedView();
         CopyLeases.Lease earlierLease = cache.openLease();
-        CachedPostings postings = new CachedShard(cache, 1, view.getSearcher(), _ -> {})
+        CachedPostings postings = new CachedShard(cache, 1, view.getSearcher(), _ -> false, _ -> {})
                 .getSegments()
                 .getFirst()
                 .findPostings("title");
@@ -104,7 +104,7 @@ class SegmentCacheTest {
         assertThat(cache.getUsedNativeBytes()).isBetween(maxBytes / 2, maxBytes);
 
         for (ShardView view : List.of(views.getLast(), views.getFirst())) {
-            assertThat(new CachedShard(cache, 1, view.getSearcher(), _ -> {})
+            assertThat(new CachedShard(cache, 1, view.getSearcher(), _ -> false, _ -> {})
                             .getSegments()
                             .getFirst()
                             .findPostings("title"))

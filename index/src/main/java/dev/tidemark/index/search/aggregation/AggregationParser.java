@@ -177,9 +177,7 @@ public final class AggregationParser {
                     + "] is not supported by this aggregation, or has no [doc_values]");
         }
         String missing = parameters.findString("missing");
-        return missing == null
-                ? values
-                : new NumericValues(values.fieldName(), values.type(), values.dateMath(), values.parseValue(missing));
+        return missing == null ? values : values.withMissingValue(missing);
     }
 
     private DateMath createDateMath(DateFormat format) {

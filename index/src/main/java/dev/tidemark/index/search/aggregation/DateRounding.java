@@ -142,9 +142,14 @@ record DateRounding(int monthCount, long intervalMillis, long originMillis, long
     private long roundInZone(long millis) {
         long zoneMillis = getZoneMillis(millis);
         long localStart = roundLocalTime(millis + zoneMillis);
-        if (rules.isFixedOffset()
-                || (intervalMillis < DAY_MILLIS && getZoneMillis(localStart - zoneMillis) == zoneMillis)) {
+        boolean wholeDays = intervalMillis % DAY_MILLIS == 0;
+        if (rules.isFixedOffset() || (!wholeDays && getZoneMillis(localStart - zoneMillis) == zoneMillis)) {
             return localStart - zoneMillis;
+        }
+        ZoneOffsetTransition previous = wholeDays ? null : rules.previousTransition(Instant.ofEpochMilli(millis + 1));
+        if (previous != null && previous.isOverlap()) {
+            // No bucket has started since the clocks went back, so the last one before that continues.
+            return roundInZone(previous.getInstant().toEpochMilli() - 1);
         }
         // The clocks may have skipped that local time, repeated it, or changed since.
         LocalDateTime local = LocalDateTime.ofEpochSecond(Math.floorDiv(localStart, 1000), 0, ZoneOffset.UTC);

@@ -13,15 +13,34 @@ import tools.jackson.databind.JsonNode;
 /**
  * The numeric input of an aggregation.
  *
+ * @param storedType the type of the field. It differs from {@code type} if a fractional {@code missing} makes integers doubles.
  * @param missingValue the encoded value of a document that has none, if any
  */
 record NumericValues(
         String fieldName,
         NumericType type,
         DateMath dateMath,
-        @Nullable Long missingValue) {
+        @Nullable Long missingValue,
+        NumericType storedType) {
+    NumericValues(String fieldName, NumericType type, DateMath dateMath, @Nullable Long missingValue) {
+        this(fieldName, type, dateMath, missingValue, type);
+    }
+
+    /** Applies the parameter {@code missing}. */
+    NumericValues withMissingValue(String text) {
+        if (!isFormatted() && !type.isFloatingPoint() && Double.parseDouble(text) % 1 != 0) {
+            return new NumericValues(
+                    fieldName,
+                    NumericType.DOUBLE,
+                    dateMath,
+                    NumericType.DOUBLE.parseNumber(text, RoundingMode.UNNECESSARY),
+                    type);
+        }
+        return new NumericValues(fieldName, type, dateMath, parseValue(text));
+    }
+
     ValueReader openReader(CachedSegment segment) throws IOException {
-        return new ValueReader(segment, fieldName, false, missingValue);
+        return new ValueReader(segment, fieldName, false, missingValue, type != storedType);
     }
 
     /** Returns the encoded form of a value in the request. */
@@ -34,9 +53,12 @@ record NumericValues(
                 : type.parseNumber(text, RoundingMode.UNNECESSARY);
     }
 
-    /** Reads a bound of a range. */
-    double parseBound(JsonObjectReader range, String key, double defaultValue) {
+    /** Reads a bound of a range. A JSON number is a date in the field's format if {@code parsesNumbers} is true, and else in milliseconds. */
+    double parseBound(JsonObjectReader range, String key, double defaultValue, boolean parsesNumbers) {
         JsonNode bound = range.findNode(key);
+        if (parsesNumbers && bound != null && bound.isNumber()) {
+            return (double) parseValue(Long.toString((long) range.getDouble(key, defaultValue)));
+        }
         return bound != null && bound.isString() && isFormatted()
                 ? (double) parseValue(bound.asString())
                 : range.getDouble(key, defaultValue);
@@ -48,8 +70,10 @@ record NumericValues(
      */
     long encodeBound(double bound) {
         if (type.isFloatingPoint()) {
+            // Narrowing would round the request's decimal twice.
+            double nearest = type == NumericType.FLOAT ? (double) Float.parseFloat(Double.toString(bound)) : bound;
             // -0.0 has the lower encoding of the two zeros.
-            return type.encodeDouble(bound == 0 ? -0.0 : bound);
+            return type.encodeDouble(bound == 0 ? -0.0 : nearest);
         }
         long value = (long) Math.ceil(bound);
         while (value > Long.MIN_VALUE && (double) (value - 1) >= bound) {

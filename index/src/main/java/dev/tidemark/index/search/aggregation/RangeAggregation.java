@@ -33,8 +33,8 @@ final class RangeAggregation extends BucketAggregation {
         keyed = parameters.getBoolean("keyed", false);
         for (JsonNode json : parameters.listNodes("ranges")) {
             JsonObjectReader range = new JsonObjectReader(json, "ranges", "x_content_parse_exception");
-            double from = input.parseBound(range, "from", Double.NEGATIVE_INFINITY);
-            double to = input.parseBound(range, "to", Double.POSITIVE_INFINITY);
+            double from = input.parseBound(range, "from", Double.NEGATIVE_INFINITY, type.equals("date_range"));
+            double to = input.parseBound(range, "to", Double.POSITIVE_INFINITY, type.equals("date_range"));
             ranges.add(new Range(range.getString("key", formatBound(from) + "-" + formatBound(to)), from, to));
             range.rejectUnreadKeys();
         }

@@ -40,16 +40,27 @@ final class ValueFilter {
         if (missingValue != null && missingValue >= minimum && missingValue <= maximum) {
             alternatives.add(createMissingQuery(input.fieldName()));
         }
-        if (!input.fieldName().equals(AggregationParser.ABSENT_FIELD)
-                && minimum <= highestValue
-                && maximum >= lowestValue) {
-            ObjectNode bounds = Json.MAPPER
-                    .createObjectNode()
-                    .put("format", "epoch_millis")
-                    .put("gte", formatValue(Math.max(minimum, lowestValue)))
-                    .put("lte", formatValue(Math.min(maximum, highestValue)));
-            alternatives.add(JsonQueries.createQuery("range", JsonQueries.createQuery(input.fieldName(), bounds)));
+        if (input.fieldName().equals(AggregationParser.ABSENT_FIELD)
+                || minimum > highestValue
+                || maximum < lowestValue) {
+            return this;
         }
+        long first = Math.max(minimum, lowestValue);
+        long last = Math.min(maximum, highestValue);
+        if (input.type() != input.storedType()) {
+            alternatives.add(
+                    new ValueFilter(new NumericValues(input.fieldName(), input.storedType(), input.dateMath(), null))
+                            .addRange((long) Math.ceil(input.type().decodeDouble(first)), (long)
+                                    Math.floor(input.type().decodeDouble(last)))
+                            .createQuery());
+            return this;
+        }
+        ObjectNode bounds = Json.MAPPER
+                .createObjectNode()
+                .put("format", "epoch_millis")
+                .put("gte", formatValue(first))
+                .put("lte", formatValue(last));
+        alternatives.add(JsonQueries.createQuery("range", JsonQueries.createQuery(input.fieldName(), bounds)));
         return this;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.index.search.aggregation;
 
+import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.cache.HeapColumn;
 import java.io.IOException;
@@ -18,6 +19,7 @@ final class ValueReader {
     private final SortedNumericDocValues numbers;
     private final @Nullable SortedSetDocValues ordinals;
     private final boolean singleValued;
+    private final boolean convertsToDouble;
     private final @Nullable Long missingValue;
 
     /** The result of {@link #readDocument}. */
@@ -26,8 +28,20 @@ final class ValueReader {
     /** A document without a value has {@code missingValue}, unless that is null. */
     ValueReader(CachedSegment segment, String fieldName, boolean keyword, @Nullable Long missingValue)
             throws IOException {
+        this(segment, fieldName, keyword, missingValue, false);
+    }
+
+    /** With {@code convertsToDouble}, the field's integers are returned as encoded doubles. */
+    ValueReader(
+            CachedSegment segment,
+            String fieldName,
+            boolean keyword,
+            @Nullable Long missingValue,
+            boolean convertsToDouble)
+            throws IOException {
         this.missingValue = missingValue;
-        column = segment.findColumn(fieldName);
+        this.convertsToDouble = convertsToDouble;
+        column = convertsToDouble ? null : segment.findColumn(fieldName);
         ordinals = column == null && keyword ? DocValues.getSortedSet(segment.getReader(), fieldName) : null;
         numbers = column == null && !keyword
                 ? DocValues.getSortedNumeric(segment.getReader(), fieldName)
@@ -96,7 +110,8 @@ final class ValueReader {
             valueCount = numbers.advanceExact(docId) ? numbers.docValueCount() : 0;
             values = ArrayUtil.growNoCopy(values, valueCount);
             for (int i = 0; i < valueCount; i++) {
-                values[i] = numbers.nextValue();
+                long value = numbers.nextValue();
+                values[i] = convertsToDouble ? NumericType.DOUBLE.encodeDouble((double) value) : value;
             }
         }
         if (valueCount == 0 && missingValue != null) {

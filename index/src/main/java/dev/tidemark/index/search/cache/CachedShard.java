@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
@@ -31,6 +32,7 @@ public final class CachedShard {
     private final SegmentCache cache;
     private final Map<String, FieldPostings> postingsByField = new ConcurrentHashMap<>();
     private final Consumer<Throwable> onFailure;
+    private final Predicate<String> isKeywordField;
     private final List<CachedSegment> segments = new ArrayList<>();
     private final Map<String, FieldStatistics> statistics = new ConcurrentHashMap<>();
 
@@ -43,10 +45,16 @@ public final class CachedShard {
     /** The copies of one field in all segments on disk. They are valid while the cache has dropped no further copy. */
     private record FieldPostings(TermLookups lookups, long dropCount) {}
 
-    record FieldStatistics(CollectionStatistics collection, LengthNormalization normalization) {}
+    record FieldStatistics(CollectionStatistics collection, LengthNormalization normalization, long tokenCount) {}
 
     /** {@code searcher} must stay open. A failure to build a heap copy is reported to {@code onFailure}. */
-    public CachedShard(SegmentCache cache, long indexId, IndexSearcher searcher, Consumer<Throwable> onFailure) {
+    public CachedShard(
+            SegmentCache cache,
+            long indexId,
+            IndexSearcher searcher,
+            Predicate<String> isKeywordField,
+            Consumer<Throwable> onFailure) {
+        this.isKeywordField = isKeywordField;
         this.cache = cache;
         this.onFailure = onFailure;
         for (LeafReaderContext leaf : searcher.getLeafContexts()) {
@@ -74,19 +82,28 @@ public final class CachedShard {
         }
         long docCount = 0;
         long tokenCount = 0;
+        boolean hasLengthNorms = false;
         for (CachedSegment segment : segments) {
             Terms terms = segment.getReader().terms(fieldName);
             if (terms != null) {
                 DeletedTotals deleted = segment.sumDeletedDocuments(fieldName, deadlineCheck);
+                hasLengthNorms = terms.hasFreqs()
+                        && segment.getReader()
+                                .getFieldInfos()
+                                .fieldInfo(fieldName)
+                                .hasNorms();
                 docCount += terms.getDocCount() - (deleted == null ? 0 : deleted.docCount());
                 tokenCount += terms.getSumTotalTermFreq() - (deleted == null ? 0 : deleted.tokenCount());
             }
         }
         docCount = Math.max(1, docCount);
         tokenCount = Math.max(1, tokenCount);
+        // Lucene's norms count each value of a keyword twice, and BM25 divides them by the average length.
+        long totalLength = hasLengthNorms && isKeywordField.test(fieldName) ? 2 * tokenCount : tokenCount;
         result = new FieldStatistics(
-                new CollectionStatistics(fieldName, docCount, docCount, tokenCount, docCount),
-                new LengthNormalization(tokenCount, docCount));
+                new CollectionStatistics(fieldName, docCount, docCount, totalLength, docCount),
+                new LengthNormalization(totalLength, docCount),
+                tokenCount);
         statistics.put(fieldName, result);
         return result;
     }

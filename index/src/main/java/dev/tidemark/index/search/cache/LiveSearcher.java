@@ -83,6 +83,11 @@ public final class LiveSearcher extends IndexSearcher {
         return shard.getStatistics(fieldName, deadlineCheck).normalization();
     }
 
+    /** Returns the number of tokens in the field of all live documents, or 1 if there is none. */
+    public long countTokens(String fieldName) throws IOException {
+        return shard.getStatistics(fieldName, deadlineCheck).tokenCount();
+    }
+
     public List<CachedSegment> getSegments() {
         return shard.getSegments();
     }

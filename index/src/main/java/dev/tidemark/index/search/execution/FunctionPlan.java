@@ -60,7 +60,12 @@ final class FunctionPlan extends Plan {
         BatchScorer scorer = createScorer(range.segment());
         return ConjunctionMatcher.intersectMatchers(matcher, new Matcher(workspace, Matcher.SCORE_TEST_COST) {
             @Override
-            public int retainMatches(int[] docIds, int count) throws IOException {
+            public int retainMatches(int[] docIds, int candidateCount) throws IOException {
+                // A function can fail on the values of a deleted document.
+                int count = range.segment().retainLiveDocuments(docIds, candidateCount);
+                if (count == 0) {
+                    return 0;
+                }
                 float[] scores = workspace.floats.acquireElement();
                 scorer.computeScores(docIds, count, Math.max(0, formula.minScore()), scores);
                 int retainedCount = 0;

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The matches of a clause in one segment, deleted documents included. A matcher either leads, through {@link
+ * The matches of a clause in one segment, deleted documents included unless it has a {@code min_score}. A matcher either leads, through {@link
  * #findWindowEnd} and {@link #readMatches}, or tests the batches of another. By default it leads by testing every document. Doc ids ascend within and across calls, and a
  * batch has 1 to {@link Workspace#BATCH_SIZE} of them. Not thread-safe.
  */

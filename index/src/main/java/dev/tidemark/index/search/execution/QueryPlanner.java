@@ -3,6 +3,7 @@ package dev.tidemark.index.search.execution;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.query.ColumnQuery;
 import dev.tidemark.index.search.query.CrossFieldTerms;
+import dev.tidemark.index.search.query.DeferredRewriteQuery;
 import dev.tidemark.index.search.query.FunctionScoreQuery;
 import dev.tidemark.index.search.query.ShardDependentQuery;
 import java.io.IOException;
@@ -18,14 +19,11 @@ import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
-import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
-import org.apache.lucene.search.PointInSetQuery;
-import org.apache.lucene.search.PointRangeQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
@@ -108,7 +106,7 @@ public final class QueryPlanner {
                 }
                 yield createLucenePlan(query, positions, scoring);
             }
-            case PointRangeQuery _, PointInSetQuery _, FieldExistsQuery _ ->
+            case DeferredRewriteQuery _ ->
                 new ConstantPlan(createLucenePlan(query, List.of(), Scoring.NONE), constantScore);
             default -> {
                 MultiTermQuery terms = unwrapMultiTermQuery(query);

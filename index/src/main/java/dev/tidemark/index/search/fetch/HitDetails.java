@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
@@ -77,12 +78,21 @@ public final class HitDetails {
         highlight.rejectUnreadKeys();
     }
 
-    /** {@code deadlineCheck} runs between the steps of highlighting, and may throw. */
-    public void writeDetails(StoredDocuments.Content content, JsonGenerator generator, Runnable deadlineCheck) {
-        List<IndexableField> document = highlightedFields.isEmpty() && !docValueFields.needsSource()
+    /** Only the part of the source that {@code mappingFilter} returns is highlighted. {@code deadlineCheck} runs between the steps of that, and may throw. */
+    public void writeDetails(
+            StoredDocuments.Content content,
+            UnaryOperator<byte[]> mappingFilter,
+            JsonGenerator generator,
+            Runnable deadlineCheck) {
+        List<IndexableField> document = highlightedFields.isEmpty()
                 ? List.of()
-                : schema.listFieldValues(content.id(), BytesRef.deepCopyOf(content.source()).bytes);
-        ObjectNode fields = docValueFields.renderFields(content.id(), document);
+                : schema.listFieldValues(
+                        content.id(), mappingFilter.apply(BytesRef.deepCopyOf(content.source()).bytes));
+        ObjectNode fields = docValueFields.renderFields(
+                content.id(),
+                docValueFields.needsSource()
+                        ? schema.listFieldValues(content.id(), BytesRef.deepCopyOf(content.source()).bytes)
+                        : List.of());
         if (!fields.isEmpty()) {
             generator.writeName("fields").writeTree(fields);
         }

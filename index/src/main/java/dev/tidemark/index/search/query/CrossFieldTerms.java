@@ -24,6 +24,7 @@ public record CrossFieldTerms(List<Term> terms, List<Float> boosts, float tieBre
 
     @Override
     public Query expandQuery(LiveSearcher searcher) throws IOException {
+        List<Query> disjuncts = new ArrayList<>();
         List<TermWeights> presentTerms = new ArrayList<>();
         TreeSet<Long> frequencies = new TreeSet<>();
         long smallestTokenCount = Long.MAX_VALUE;
@@ -32,10 +33,15 @@ public record CrossFieldTerms(List<Term> terms, List<Float> boosts, float tieBre
             if (term != null) {
                 presentTerms.add(term);
                 frequencies.add(term.documentFrequency());
-                smallestTokenCount = Math.min(smallestTokenCount, term.field().sumTotalTermFreq());
+                smallestTokenCount = Math.min(
+                        smallestTokenCount, searcher.countTokens(term.term().field()));
+            } else {
+                // The aggregation cache subtracts the deleted documents that match, so a term without live documents
+                // stays.
+                disjuncts.add(new TermQuery(terms.get(i)));
             }
         }
-        List<Query> disjuncts = new ArrayList<>();
+
         for (TermWeights term : presentTerms) {
             int rank = frequencies.tailSet(term.documentFrequency(), false).size();
             disjuncts.add(term.createQuery(Math.min(frequencies.last() + rank, smallestTokenCount)));

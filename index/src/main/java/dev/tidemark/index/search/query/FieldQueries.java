@@ -59,7 +59,8 @@ final class FieldQueries {
             case KeywordMapping keyword ->
                 field.isIndexed()
                         ? new ConstantScoreQuery(new TermQuery(new Term(field.getName(), keyword.normalizeTerm(value))))
-                        : SortedSetDocValuesField.newSlowExactQuery(field.getName(), keyword.normalizeTerm(value));
+                        : new DeferredRewriteQuery(SortedSetDocValuesField.newSlowExactQuery(
+                                field.getName(), keyword.normalizeTerm(value)));
             case NumericMapping numeric
             when numeric.getType() == NumericType.BOOLEAN && field.isIndexed() ->
                 new TermQuery(numeric.createBooleanTerm(numeric.parseValue(value)));
@@ -86,7 +87,7 @@ final class FieldQueries {
                     .toArray();
             return field.hasDocValues()
                     ? new ColumnQuery(NumericSet.fromValues(field.getName(), numbers), field.isIndexed())
-                    : LongPoint.newSetQuery(field.getName(), numbers);
+                    : new DeferredRewriteQuery(LongPoint.newSetQuery(field.getName(), numbers));
         }
         if (field instanceof NumericMapping numeric
                 && numeric.getType() == NumericType.BOOLEAN
@@ -156,7 +157,7 @@ final class FieldQueries {
         }
         checkSearchable(field);
         if (lower.value() == null && upper.value() == null) {
-            return new ConstantScoreQuery(field.createExistsQuery());
+            return new ConstantScoreQuery(createExistsQuery(field));
         }
         return switch (field) {
             case NumericMapping numeric ->
@@ -238,15 +239,17 @@ final class FieldQueries {
         }
         String name = field.getName();
         if (!field.isIndexed()) {
-            return SortedNumericDocValuesField.newSlowRangeQuery(name, minimum, maximum);
+            return new DeferredRewriteQuery(SortedNumericDocValuesField.newSlowRangeQuery(name, minimum, maximum));
         }
         if (field.getType() == NumericType.BOOLEAN) {
             if (minimum <= 0 && maximum >= 1) {
-                return new ConstantScoreQuery(field.createExistsQuery());
+                return new ConstantScoreQuery(createExistsQuery(field));
             }
             return minimum > 1 || maximum < 0 ? NO_MATCH : new TermQuery(field.createBooleanTerm(maximum));
         }
-        return field.hasDocValues() ? new ColumnQuery(range, true) : LongPoint.newRangeQuery(name, minimum, maximum);
+        return field.hasDocValues()
+                ? new ColumnQuery(range, true)
+                : new DeferredRewriteQuery(LongPoint.newRangeQuery(name, minimum, maximum));
     }
 
     /** Returns the highest encoded value at or below {@code value} for {@code lte} and {@code gt}, else the lowest at or above. */
@@ -264,8 +267,15 @@ final class FieldQueries {
         return type == NumericType.BYTE || type == NumericType.SHORT ? NumericType.INTEGER : type;
     }
 
+    static Query createExistsQuery(FieldMapping field) {
+        Query query = field.createExistsQuery();
+        return query instanceof TermQuery ? query : new DeferredRewriteQuery(query);
+    }
+
     static Query createAreaQuery(FieldMapping field, GeoArea area) {
-        return field.hasDocValues() ? new ColumnQuery(area, field.isIndexed()) : area.createLuceneQuery(true);
+        return field.hasDocValues()
+                ? new ColumnQuery(area, field.isIndexed())
+                : new DeferredRewriteQuery(area.createLuceneQuery(true));
     }
 
     private static MultiTermQuery.RewriteMethod selectRewriteMethod(FieldMapping field) {

@@ -275,14 +275,16 @@ public final class QueryParser {
         }
         if (!name.contains("*") && !(schema.findMapping(name) instanceof ObjectMapping)) {
             FieldMapping field = schema.resolveField(name);
-            return field == null ? FieldQueries.NO_MATCH : new ConstantScoreQuery(field.createExistsQuery());
+            return field == null
+                    ? FieldQueries.NO_MATCH
+                    : new ConstantScoreQuery(FieldQueries.createExistsQuery(field));
         }
         schema.checkPattern(name.contains("*") ? name : name + ".*");
         BooleanQuery.Builder disjunction = new BooleanQuery.Builder();
         for (FieldMapping field : schema.getFields()) {
             if (Wildcards.matchesWildcard(name, field.getName())
                     || field.getName().startsWith(name + ".")) {
-                disjunction.add(field.createExistsQuery(), Occur.SHOULD);
+                disjunction.add(FieldQueries.createExistsQuery(field), Occur.SHOULD);
             }
         }
         return new ConstantScoreQuery(disjunction.build());

@@ -59,6 +59,10 @@ public final class HitOrder {
         return (Long) values[seqNoIndex];
     }
 
+    public boolean isRelevanceOrder() {
+        return relevanceOrder;
+    }
+
     boolean needsScores() {
         return scoreIndex >= 0;
     }

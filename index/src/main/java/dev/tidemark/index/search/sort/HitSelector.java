@@ -295,7 +295,9 @@ public final class HitSelector {
 
         private void addIfCompetitive(int docId, long key) {
             if (key > threshold || !tiesBreakByDocId || tieCount < capacity) {
-                tieCount += key == threshold ? 1 : 0;
+                // The initial threshold is also the key of a missing long, so it can equal afterKey, whose ties may
+                // precede the page.
+                tieCount += key == threshold && !(hasAfterKey && key == afterKey) ? 1 : 0;
                 thresholdVersion += tieCount == capacity ? 1 : 0;
                 addCandidate(docId, key);
             }

@@ -238,7 +238,11 @@ public sealed interface SortColumn
         public Object parseValue(JsonNode json) {
             NumericType type = field.getType();
             if (type.isFloatingPoint()) {
-                return type.encodeDouble(Double.parseDouble(json.asString()));
+                // A float that is parsed as a double would be rounded twice.
+                return type.encodeDouble(
+                        type == NumericType.FLOAT
+                                ? (double) Float.parseFloat(json.asString())
+                                : Double.parseDouble(json.asString()));
             }
             // A missing value sorts as the highest or lowest long, which a client that parses doubles rounds to 2^63.
             double approximation = json.isNumber() ? Double.parseDouble(json.asString()) : json.asDouble(0);

@@ -103,7 +103,7 @@ class BucketKeysTest {
             try (DirectoryReader reader = DirectoryReader.open(writer)) {
                 SegmentCache cache = new SegmentCache(0, 0, Runnable::run, () -> 0);
                 for (CachedSegment segment :
-                        new CachedShard(cache, 1, new IndexSearcher(reader), _ -> {}).getSegments()) {
+                        new CachedShard(cache, 1, new IndexSearcher(reader), _ -> false, _ -> {}).getSegments()) {
                     RowBlock block = new RowBlock(() -> {});
                     termKeys.openSegment(segment)
                             .readKeys(IntStream.range(0, 400).toArray(), 400, block);

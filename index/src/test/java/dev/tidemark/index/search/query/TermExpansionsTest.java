@@ -47,7 +47,8 @@ class TermExpansionsTest {
             try (DirectoryReader reader = DirectoryReader.open(writer)) {
                 IndexSearcher base = new IndexSearcher(reader);
                 SegmentCache cache = new SegmentCache(0, cacheBytes, Runnable::run, () -> 0);
-                LiveSearcher searcher = new LiveSearcher(base, new CachedShard(cache, 1, base, _ -> {}), () -> {});
+                LiveSearcher searcher =
+                        new LiveSearcher(base, new CachedShard(cache, 1, base, _ -> false, _ -> {}), () -> {});
                 for (int i = 0; i < 200; i++) {
                     Term term = createTerm();
                     checkSimilarTerms(searcher, term);

@@ -1,0 +1,84 @@
+package dev.tidemark.gateway.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.gateway.RawConnection;
+import dev.tidemark.gateway.http.Access;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class DeleteByQueryTest {
+    private static final int DOCUMENT_COUNT = 5000;
+
+    private SmallIndex index;
+    private SearchServer server;
+
+    @BeforeEach
+    void startServer(@TempDir Path directory) throws IOException {
+        index = new SmallIndex(
+                "{'mappings': {'properties': {'title': {'type': 'text'}}}}",
+                IntStream.range(0, DOCUMENT_COUNT)
+                        .mapToObj(i -> "{'title': 'clearance lot%d'}".formatted(100 + i / 50))
+                        .toList());
+        server = new SearchServer(index.fixture, directory);
+    }
+
+    @AfterEach
+    void closeServer() {
+        try {
+            await().atMost(Duration.ofSeconds(30)).until(() -> index.fixture.openViewCount.get() == 0);
+        } finally {
+            server.close();
+            index.close();
+        }
+    }
+
+    private RawConnection.Response deleteMatches(String query) throws IOException {
+        return server.sendPost(Access.WRITE, "/items/_delete_by_query", "{'query': " + query + "}");
+    }
+
+    private int countDocuments() {
+        return index.executeSearch("{}").at("/hits/total/value").asInt();
+    }
+
+    /** The prefix expands to the first 50 of 100 words. */
+    @Test
+    void deletesOnlyTheMatchesAtItsFirstWatermark() throws IOException {
+        JsonNode response = deleteMatches("{'match_phrase_prefix': {'title': 'clearance lot'}}")
+                .parseJson();
+        assertThat(response.path("deleted").asInt(0)).as("%s", response).isEqualTo(DOCUMENT_COUNT / 2);
+        assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT / 2);
+    }
+
+    @Test
+    void evaluatesEveryPageAtTheTimeOfTheFirst() throws IOException {
+        server.deleteHook = () -> LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+        assertThat(deleteMatches("{'match_all': {}}").status()).isEqualTo(200);
+        assertThat(index.fixture.nowMillisValues).hasSize(1);
+    }
+
+    @Test
+    void stopsWhenItLosesItsSnapshot() throws IOException {
+        server.deleteHook = index.fixture::closeLastPoint;
+        RawConnection.Response response = deleteMatches("{'match_all': {}}");
+        assertThat(response.status()).isEqualTo(409);
+        assertThat(response.getText()).contains("snapshot", "1000 documents were deleted");
+        assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT - 1000);
+    }
+
+    @Test
+    void stopsWhenItsKeyIsRevoked() throws IOException {
+        server.deleteHook = server::revokeWriteKey;
+        assertThat(deleteMatches("{'match_all': {}}").status()).isEqualTo(401);
+        assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT - 1000);
+    }
+}

@@ -1,0 +1,149 @@
+package dev.tidemark.gateway.search;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.runtime.HeapBudget;
+import dev.tidemark.gateway.RawConnection;
+import dev.tidemark.gateway.http.Access;
+import dev.tidemark.gateway.http.ApiKeys;
+import dev.tidemark.gateway.http.HttpServer;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.region.ReadProtocol;
+import dev.tidemark.gateway.region.ReadRoutes;
+import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.gateway.write.WriteRoutes;
+import dev.tidemark.home.api.LeaderTimestamp;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResponse;
+import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.Request;
+import dev.tidemark.transport.tls.CertificateAuthority;
+import dev.tidemark.transport.tls.PemFiles;
+import dev.tidemark.transport.tls.SecurityDirectory;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.SocketFactory;
+
+/** The read and write endpoints of a {@link SearchFixture} over HTTPS. Its home makes each delete searchable at once. */
+final class SearchServer implements HomeClient, AutoCloseable {
+    private static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(1, 0, 0);
+
+    /** Runs after each batch of deletes, before home responds. */
+    volatile Runnable deleteHook = () -> {};
+
+    private final SearchFixture fixture;
+    private final SecurityDirectory files;
+    private final SocketFactory sockets;
+    private final HttpServer server;
+
+    SearchServer(SearchFixture fixture, Path directory) throws IOException {
+        this.fixture = fixture;
+        files = new SecurityDirectory(directory);
+        CertificateAuthority.openAuthority(files, "cluster")
+                .issueCertificate("gateway", List.of("127.0.0.1"), Duration.ofDays(1));
+        writeKeys(Access.values());
+        JdkSslContext client = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(PemFiles.readCertificates(files.getCaCertificateFile()))
+                .build();
+        sockets = client.context().getSocketFactory();
+        Executor workers = ForkJoinPool.commonPool();
+        RegionWaiter waiter = new RegionWaiter(fixture, fixture.context.loop());
+        List<Route> routes =
+                new ArrayList<>(new ReadRoutes(fixture.operations, new ReadProtocol(Settings.DEFAULTS)).listRoutes());
+        routes.addAll(new WriteRoutes(fixture.context, this, fixture.operations, waiter, workers).listRoutes());
+        server = new HttpServer(
+                "gateway",
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                routes,
+                new Settings(Map.of("security.directory", directory.toString())),
+                HeapBudget.computeBudget(List.of(Role.GATEWAY)),
+                workers,
+                new SimpleMeterRegistry());
+    }
+
+    private void writeKeys(Access... roles) throws IOException {
+        Files.writeString(
+                files.getApiKeyHashFile(),
+                Arrays.stream(roles)
+                        .map(role -> ApiKeys.formatLine(role.toString(), role, role + "-key"))
+                        .collect(Collectors.joining()));
+    }
+
+    /** Returns once the server refuses the key. */
+    void revokeWriteKey() {
+        try {
+            writeKeys(Access.READ, Access.ADMIN);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> sendPost(Access.WRITE, "/_none", "").status() == 401);
+    }
+
+    /** {@code body} is written with single quotes. */
+    RawConnection.Response sendPost(Access role, String path, String body, String... headers) throws IOException {
+        String[] allHeaders = Stream.concat(
+                        Stream.of("Content-Type: application/json", "Authorization: Bearer " + role + "-key"),
+                        Stream.of(headers))
+                .toArray(String[]::new);
+        try (RawConnection connection = new RawConnection(sockets, server.getPort())) {
+            connection.sendText(
+                    RawConnection.formatHead("POST " + path, body.length(), allHeaders) + body.replace('\'', '"'));
+            return connection.readResponse();
+        }
+    }
+
+    @Override
+    public <R> CompletableFuture<R> callLeader(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
+        return CompletableFuture.supplyAsync(
+                () -> request.getResponseType().cast(applyDeletes((WriteRequest) request)),
+                task -> Thread.ofPlatform().daemon().start(task));
+    }
+
+    private WriteResponse applyDeletes(WriteRequest request) {
+        long seqNo = fixture.getWatermark();
+        if (!request.operations().isEmpty()) {
+            fixture.advanceWatermark(request.operations().stream()
+                    .map(operation -> new DocumentRecord.Delete(seqNo, 1, operation.id(), 2))
+                    .toList());
+            deleteHook.run();
+        }
+        return new WriteResponse(
+                Collections.nCopies(
+                        request.operations().size(), new WriteResult(WriteResult.Outcome.DELETED, 2, seqNo, null)),
+                TIMESTAMP);
+    }
+
+    @Override
+    public void setRouteToHome(List<String> via) {}
+
+    @Override
+    public void close() {
+        server.close();
+    }
+}
