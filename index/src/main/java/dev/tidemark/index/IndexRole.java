@@ -117,7 +117,23 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         }
         return replicas.acquireTick(shard, seqNo)
                 .map(tick -> new SnapshotView(
-                        shard, tick.layout(), (LuceneSnapshot) tick.held().snapshot()));
+                        shard,
+                        tick.layout(),
+                        (LuceneSnapshot) tick.held().snapshot(),
+                        task -> scheduler.getExecutors(shard).live().execute(() -> closeFiles(shard, task))));
+    }
+
+    private void closeFiles(ShardId shard, Runnable closer) {
+        try {
+            closer.run();
+        } catch (RuntimeException e) {
+            replicas.failReplica(shard, e);
+        }
+    }
+
+    @Override
+    public ShardView copyViewToDisk(ShardView view) throws IOException {
+        return ((SnapshotView) view).copyToDisk(storage);
     }
 
     @Override

@@ -76,7 +76,8 @@ final class WarmUp {
                         new DocumentRecord.Put(seqNo, SHARD.indexId(), id, seqNo, source), ShardWriter.Mode.LIVE);
                 if (seqNo % DOCUMENTS_PER_REFRESH == 0) {
                     searchSnapshot(
-                            new SnapshotView(SHARD, layout, (LuceneSnapshot) writer.openSnapshot()), searchService);
+                            new SnapshotView(SHARD, layout, (LuceneSnapshot) writer.openSnapshot(), Runnable::run),
+                            searchService);
                 }
             }
         }

@@ -16,21 +16,30 @@ import dev.tidemark.core.mapping.NumericMapping;
 import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.SearchDefinition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A search with {@code collapse}, which returns the best hit for each value of a field. Each round is an ordinary search
- * that excludes the values found so far, so it prunes like any other and finds at least one new value.
+ * that excludes the values found so far, so it prunes like any other and finds at least one new value. Most
+ * hits of a later round are discarded, so it returns only ids and values, and a last search fetches those of the page.
  */
 final class CollapsedSearch {
     private static final int MAX_GROUP_COUNT = 1000;
     private static final int MAX_ROUND_SIZE = 2 * MAX_GROUP_COUNT;
+
+    /** A first round up to this size returns whole hits, which usually saves the last search. */
+    private static final int MAX_FETCHED_ROUND_SIZE = 200;
 
     private final SubSearches searches;
     private final ObjectNode body;
@@ -40,6 +49,11 @@ final class CollapsedSearch {
 
     /** By the field's value, which is JSON null for the documents without one. */
     private final Map<JsonNode, ObjectNode> bestHits = new LinkedHashMap<>();
+
+    /** The values whose hit in {@code bestHits} has only its id and that value. */
+    private final Set<JsonNode> unfetchedKeys = new HashSet<>();
+
+    private final AtomicLong peakRoundByteCount = new AtomicLong();
 
     CollapsedSearch(SubSearches searches, ObjectNode body, JsonNode collapse) {
         this.searches = searches;
@@ -73,8 +87,10 @@ final class CollapsedSearch {
 
     CompletableFuture<ObjectNode> executeSearch() {
         int size = limitRoundSize(2 * getGroupCount());
-        return searches.executeSearch(createRound(size))
-                .thenCompose(response -> collectGroups(response, size)
+        boolean fetched = definition.from() == 0 && size <= MAX_FETCHED_ROUND_SIZE;
+        return searches.executeSearch(fetched ? createRound(size) : createKeyRound(size))
+                .thenCompose(response -> collectGroups(response, size, fetched)
+                        .thenCompose(_ -> fetchPage())
                         .thenCompose(page -> addInnerHits(page).thenApply(_ -> {
                             response.withObjectProperty("hits").putArray("hits").addAll(page);
                             return response;
@@ -101,15 +117,55 @@ final class CollapsedSearch {
         return round;
     }
 
-    private CompletableFuture<List<ObjectNode>> collectGroups(ObjectNode response, int requestedSize) {
+    private ObjectNode createKeyRound(int size) {
+        ObjectNode round =
+                createRound(size).remove(List.of("highlight", "stored_fields", "version", "seq_no_primary_term"));
+        round.put("_source", false).putArray("docvalue_fields").add(fieldName);
+        return round;
+    }
+
+    /** Restricts the hits of {@code round} to those that match {@code filters}, and omits what the first round has computed. */
+    private ObjectNode restrictRound(ObjectNode round, List<JsonNode> filters) {
+        return round.put("track_total_hits", false)
+                .remove(List.of("aggs", "aggregations"))
+                .set("post_filter", addFilters(definition.postFilter(), filters));
+    }
+
+    private CompletableFuture<List<ObjectNode>> fetchPage() {
+        List<JsonNode> keys = bestHits.keySet().stream().skip(definition.from()).toList();
+        List<ObjectNode> page = new ArrayList<>();
+        ArrayNode ids = Json.MAPPER.createArrayNode();
+        for (JsonNode key : keys) {
+            ObjectNode hit = Objects.requireNonNull(bestHits.get(key));
+            if (unfetchedKeys.contains(key)) {
+                ids.add(hit.get("_id"));
+            } else {
+                page.add(hit);
+            }
+        }
+        if (ids.isEmpty()) {
+            return CompletableFuture.completedFuture(page);
+        }
+        // These hits follow those of the first round, and the search returns them in order.
+        return searches.executeSearch(
+                        restrictRound(createRound(ids.size()), List.of(createQuery("ids", createQuery("values", ids)))))
+                .thenApply(response -> {
+                    response.at("/hits/hits").forEach(hit -> page.add((ObjectNode) hit));
+                    return page;
+                });
+    }
+
+    private CompletableFuture<Void> collectGroups(ObjectNode response, int requestedSize, boolean fetched) {
         int groupCount = getGroupCount();
         JsonNode hits = response.at("/hits/hits");
         for (int i = 0; i < hits.size() && bestHits.size() < groupCount; i++) {
-            bestHits.putIfAbsent(getKey(hits.get(i)), (ObjectNode) hits.get(i));
+            JsonNode key = getKey(hits.get(i));
+            if (bestHits.putIfAbsent(key, (ObjectNode) hits.get(i)) == null && !fetched) {
+                unfetchedKeys.add(key);
+            }
         }
         if (hits.size() < requestedSize || bestHits.size() == groupCount) {
-            return CompletableFuture.completedFuture(
-                    bestHits.values().stream().skip(definition.from()).toList());
+            return CompletableFuture.completedFuture(null);
         }
         List<JsonNode> values =
                 bestHits.keySet().stream().filter(key -> !key.isNull()).toList();
@@ -118,9 +174,8 @@ final class CollapsedSearch {
             filters.add(createExistsQuery(fieldName));
         }
         int size = limitRoundSize(2 * requestedSize);
-        ObjectNode round = createRound(size).put("track_total_hits", false).remove(List.of("aggs", "aggregations"));
-        round.set("post_filter", addFilters(definition.postFilter(), filters));
-        return searches.executeSearch(round).thenCompose(next -> collectGroups(next, size));
+        return searches.executeTransientSearch(restrictRound(createKeyRound(size), filters), peakRoundByteCount)
+                .thenCompose(next -> collectGroups(next, size, false));
     }
 
     private JsonNode getKey(JsonNode hit) {

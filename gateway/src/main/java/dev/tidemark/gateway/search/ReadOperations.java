@@ -276,7 +276,12 @@ public final class ReadOperations {
             List<Search> searches = ReadRequests.parseMultiSearch(indexName, parameters, body);
             return new Read(
                     searches.getFirst().indexName(),
-                    (task, session) -> new MultiSearchOperation(searches, task, session, limits).executeSearches());
+                    (task, session) -> SlowSearchPin.pinUntilComplete(
+                            new MultiSearchOperation(searches, task, session, limits).executeSearches(),
+                            searches,
+                            context,
+                            session,
+                            limits.timeout()));
         });
     }
 
@@ -373,7 +378,12 @@ public final class ReadOperations {
     private Read createSearchRead(Search search) {
         return new Read(
                 search.indexName(),
-                (task, session) -> ComposedSearch.executeSearch(search, task, session, limits, new AtomicLong()));
+                (task, session) -> SlowSearchPin.pinUntilComplete(
+                        ComposedSearch.executeSearch(search, task, session, limits, new AtomicLong()),
+                        List.of(search),
+                        context,
+                        session,
+                        limits.timeout()));
     }
 
     private static Read createLookupRead(List<Item> items, Function<DocumentLookup, ResponseWriter> renderer) {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -65,20 +66,40 @@ record SubSearches(
 
     /** Returns the response without {@code _replication}. The sources of its hits are opaque, and keep their bytes. */
     CompletableFuture<ObjectNode> executeSearch(ObjectNode body) {
+        return executeSearch(body, responseByteCount, task::reserveMemory);
+    }
+
+    /**
+     * Runs one of a sequence of searches whose responses are each discarded before the next. Only the largest counts against
+     * the request's memory; {@code peakByteCount} has its size.
+     */
+    CompletableFuture<ObjectNode> executeTransientSearch(ObjectNode body, AtomicLong peakByteCount) {
+        AtomicLong usedByteCount = new AtomicLong();
+        return executeSearch(body, new AtomicLong(), byteCount -> {
+            long excessByteCount = usedByteCount.addAndGet(byteCount) - peakByteCount.get();
+            if (excessByteCount > 0) {
+                task.reserveMemory(excessByteCount);
+                peakByteCount.addAndGet(excessByteCount);
+            }
+        });
+    }
+
+    private CompletableFuture<ObjectNode> executeSearch(
+            ObjectNode body, AtomicLong fetchedByteCount, LongConsumer memoryReserver) {
         if (parent.totalAsInteger() && !body.has("track_total_hits")) {
             body.put("track_total_hits", true);
         }
         byte[] json = Json.MAPPER.writeValueAsBytes(body.put("timeout", getRemainingMillis() + "ms"));
-        task.reserveMemory(json.length);
+        memoryReserver.accept(json.length);
         Search search =
                 new Search(parent.indexName(), body, json, parent.shape(), parent.typedKeys(), parent.totalAsInteger());
-        return new SearchOperation(search, task, session, limits, responseByteCount)
+        return new SearchOperation(search, task, session, limits, fetchedByteCount)
                 .executeSearch()
                 .thenApplyAsync(
                         writer -> {
                             byte[] response = JsonOutput.writeObject(
                                     ((ResponseWriter.ObjectWriter) writer).content(),
-                                    length -> task.reserveMemory(length * HEAP_BYTES_PER_BYTE));
+                                    length -> memoryReserver.accept(length * HEAP_BYTES_PER_BYTE));
                             try (JsonParser parser = Json.MAPPER.createParser(response)) {
                                 parser.nextToken();
                                 return readObject(parser, response);

@@ -359,6 +359,11 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     }
 
     @Override
+    public ShardView copyViewToDisk(ShardView view) throws IOException {
+        throw new IOException("the fixture keeps its views on the heap");
+    }
+
+    @Override
     public void verifyReplica(ShardId shard) {
         verifiedShards.add(shard);
     }

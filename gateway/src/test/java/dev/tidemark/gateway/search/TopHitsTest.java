@@ -1,14 +1,24 @@
 package dev.tidemark.gateway.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.core.Json;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.gateway.read.FreshnessDemand;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The hits within buckets and collapsed groups. */
@@ -81,6 +91,53 @@ class TopHitsTest {
     void collapsesByTheIndexedTermWithoutNormalizingItAgain() {
         String search = "{'sort': '_id', 'collapse': {'field': 'brand', 'inner_hits': {'name': 'all', 'sort': '_id'}}}";
         assertThat(joinIds(index.executeSearch(search).at("/hits/hits"))).isEqualTo("112,33,445");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'aggs': {'first': {'top_hits': {}}}}",
+                "{'collapse': {'field': 'brand', 'inner_hits': {'name': 'first'}}}"
+            })
+    void finishesASlowSearchAfterTheReplicasHaveReleasedItsWatermark(String body) throws IOException {
+        try (SmallIndex slowIndex =
+                new SmallIndex("'number_of_shards': 1", "'brand': {'type': 'keyword'}", "{'brand': 'acme'}")) {
+            SearchFixture fixture = slowIndex.fixture;
+            // The first round lasts until the gateway has opened a second view.
+            fixture.searcherHook = () -> {
+                fixture.searcherHook = () -> {};
+                await().atMost(Duration.ofSeconds(20)).until(() -> fixture.openViewCount.get() == 2);
+                fixture.advanceWatermark(List.of(new DocumentRecord.Delete(2, 1, "1", 2)));
+            };
+            assertThat(slowIndex.executeSearch(body).findValuesAsString("_id")).containsExactly("1", "1");
+            await().atMost(Duration.ofSeconds(20)).until(() -> fixture.openViewCount.get() == 0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void collapsesLongRunsWithinTheMemoryOfOneRound(int from) throws IOException {
+        List<String> sources = IntStream.range(0, 20_000)
+                .mapToObj(i -> "{'seller': %d, 'text': '%s'}".formatted(i / 1000, "x".repeat(500)))
+                .toList();
+        try (SmallIndex sellers =
+                new SmallIndex("{'mappings': {'properties': {'seller': {'type': 'long'}}}}", sources)) {
+            AtomicLong reservedByteCount = new AtomicLong();
+            byte[] body = Json.MAPPER.writeValueAsBytes(SearchFixture.parseJson(
+                    "{'from': %d, 'size': 24, 'sort': '_doc', 'collapse': {'field': 'seller'}}".formatted(from)));
+            JsonNode hits = Json.MAPPER
+                    .readTree(sellers.fixture
+                            .operations
+                            .search("items", Map.of(), body, FreshnessDemand.NONE, reservedByteCount::addAndGet)
+                            .join()
+                            .body())
+                    .at("/hits/hits");
+            assertThat(hits.valueStream().map(hit -> hit.get("_id").asString() + ":" + hit.at("/_source/seller")))
+                    .containsExactlyElementsOf(IntStream.range(from, 20)
+                            .mapToObj(seller -> (seller * 1000 + 1) + ":" + seller)
+                            .toList());
+            assertThat(reservedByteCount.get()).isLessThan(16 << 20);
+        }
     }
 
     private static String joinIds(JsonNode groups) {

@@ -3,6 +3,7 @@ package dev.tidemark.index.lucene;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.runtime.HeapBudget;
 import dev.tidemark.core.runtime.HeapBudget.Pool;
 import dev.tidemark.index.runtime.IndexMetrics;
@@ -37,6 +38,7 @@ public final class LuceneNodeStorage implements NodeStorage {
     private final Path path;
     private final IndexMetrics metrics;
     private final DiskBudget diskBudget;
+    private final MemorySegmentCopier segmentCopier;
     private final MappingBudget mappingBudget;
     private final IOFunction<Path, Directory> directoryFactory;
     private final long bufferBudgetBytes;
@@ -80,6 +82,7 @@ public final class LuceneNodeStorage implements NodeStorage {
         bufferBudgetBytes = heap.getBytes(Pool.LIVE_BUFFERS);
         backfillBudgetBytes = heap.getBytes(Pool.BACKFILL_BUFFERS);
         this.path = path;
+        segmentCopier = new MemorySegmentCopier(this, path.resolve("segment-copy"));
         this.metrics = metrics;
         this.directoryFactory = directoryFactory;
         // Unlike a FileStore, this reports 0 on an error, which must not end a merge that the writer has registered.
@@ -123,6 +126,11 @@ public final class LuceneNodeStorage implements NodeStorage {
     @Override
     public DiskPressure measureDiskPressure(DiskPressure previous) {
         return diskBudget.measurePressure(previous);
+    }
+
+    /** Returns a new snapshot with the documents of {@code snapshot}, and no segment on the heap. It blocks. */
+    public LuceneSnapshot copySnapshotToDisk(ShardId shard, Layout layout, LuceneSnapshot snapshot) throws IOException {
+        return segmentCopier.copySnapshot(shard, Schema.of(layout), snapshot);
     }
 
     /** Makes every block of every open file be verified again before it is next read. */

@@ -6,10 +6,13 @@ import dev.tidemark.core.record.HashRange;
 import dev.tidemark.index.runtime.CpuScheduler;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.store.Snapshot;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReader;
@@ -25,6 +28,7 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A Lucene reader and its searcher. */
@@ -38,7 +42,11 @@ public final class LuceneSnapshot implements Snapshot {
     private final MultiReader reader;
     private final IndexSearcher searcher;
     private final @Nullable LuceneWriter writer;
+    private final List<Closeable> resources = new CopyOnWriteArrayList<>();
     private volatile @Nullable CachedShard cachedShard;
+
+    /** The thread that has released the last reference. */
+    private volatile @Nullable Thread closingThread;
 
     /**
      * Takes over one reference to {@code base}, which belongs to {@code writer}, or to a commit if that is null.
@@ -53,10 +61,11 @@ public final class LuceneSnapshot implements Snapshot {
         this.writer = writer;
         reader = new MultiReader(leaves.toArray(LeafReader[]::new)) {
             @Override
-            protected synchronized void doClose() throws IOException {
-                base.decRef();
+            protected synchronized void doClose() {
+                closingThread = Thread.currentThread();
             }
         };
+        resources.add(base::decRef);
         searcher = new IndexSearcher(reader);
         // Lucene's cache builds a whole-segment bit set under shared locks, which defeats early termination.
         searcher.setQueryCache(null);
@@ -149,10 +158,27 @@ public final class LuceneSnapshot implements Snapshot {
         return new Scan(range, documents);
     }
 
+    /** Closes {@code resource} after the last reference. */
+    void addResource(Closeable resource) {
+        resources.add(resource);
+    }
+
     @Override
     public void close() {
+        releaseReference(Runnable::run);
+    }
+
+    /** Like {@link #close}, without blocking. After the last reference, {@code executor} closes the files, which can wait for the writer's flush and merges. */
+    public void releaseReference(Executor executor) {
+        closeUnchecked(reader::decRef);
+        if (Thread.currentThread().equals(closingThread)) {
+            executor.execute(() -> closeUnchecked(() -> IOUtils.close(resources)));
+        }
+    }
+
+    private static void closeUnchecked(Closeable resource) {
         try {
-            reader.decRef();
+            resource.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

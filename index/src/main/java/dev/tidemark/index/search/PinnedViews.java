@@ -7,41 +7,55 @@ import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.view.ShardView;
 import dev.tidemark.index.view.ShardViews;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.IndexSearcher;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The views of an index node, together with the older ones that its points in time keep open. Thread-safe. */
-final class PinnedViews implements ShardViews {
+final class PinnedViews {
     static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
     static final int MAX_POINT_COUNT = 32;
     static final Duration MAX_LIFETIME = Duration.ofHours(1);
 
+    /** A younger point is not closed for its heap: the replicas hold most of that too, and its copies take time. */
+    static final Duration COPY_GRACE_PERIOD = Duration.ofSeconds(5);
+
+    private static final Logger LOG = LoggerFactory.getLogger(PinnedViews.class);
+
     private final ShardViews currentViews;
     private final LongSupplier nanoClock;
-    private final long maxHeapBytes;
+    private final HeapLimits limits;
+    private final Executor copyExecutor;
 
     /** By id, the oldest first. Guarded by this. */
     private final LinkedHashMap<Long, Point> points = new LinkedHashMap<>();
 
-    private static final class Point {
-        final Map<ShardId, ShardView> views = new HashMap<>();
+    private boolean copying;
 
-        /** One reference while the point is open, and one for each view of it that a read holds. */
-        final AtomicInteger referenceCount = new AtomicInteger(1);
+    /** Above {@code targetBytes}, memory segments are copied to disk. Above {@code maxBytes}, points are closed. */
+    record HeapLimits(long targetBytes, long maxBytes) {}
+
+    private static final class Point {
+        final Map<ShardId, SharedView> views = new HashMap<>();
 
         final long watermark;
         final long openedNanos;
@@ -53,18 +67,13 @@ final class PinnedViews implements ShardViews {
             this.watermark = watermark;
             this.openedNanos = openedNanos;
         }
-
-        void releaseReference() {
-            if (referenceCount.decrementAndGet() == 0) {
-                views.values().forEach(ShardView::close);
-            }
-        }
     }
 
-    PinnedViews(ShardViews currentViews, LongSupplier nanoClock, long maxHeapBytes) {
+    PinnedViews(ShardViews currentViews, LongSupplier nanoClock, HeapLimits limits, Executor copyExecutor) {
         this.currentViews = currentViews;
         this.nanoClock = nanoClock;
-        this.maxHeapBytes = maxHeapBytes;
+        this.limits = limits;
+        this.copyExecutor = copyExecutor;
     }
 
     synchronized PointInTimeRequest.HeldShards updatePoint(PointInTimeRequest request) {
@@ -86,25 +95,81 @@ final class PinnedViews implements ShardViews {
     }
 
     private void openPoint(PointInTimeRequest request, Point point) {
+        if (!point.requestScoped
+                && points.values().stream().filter(held -> !held.requestScoped).count() >= MAX_POINT_COUNT) {
+            throw ApiException.rejected(
+                    "an index node holds at most " + MAX_POINT_COUNT + " points in time and scrolls");
+        }
         for (ShardId shard : request.shardsToOpen()) {
-            currentViews.acquireView(shard, request.watermark()).ifPresent(view -> point.views.put(shard, view));
+            currentViews
+                    .acquireView(shard, request.watermark())
+                    .ifPresent(view -> point.views.put(shard, new SharedView(view)));
         }
         points.put(request.id(), point);
-        long clientPointCount =
-                points.values().stream().filter(held -> !held.requestScoped).count();
-        if (clientPointCount > MAX_POINT_COUNT || computeHeapBytes() > maxHeapBytes) {
-            closePoints(point::equals);
-            throw ApiException.rejected("an index node holds at most " + MAX_POINT_COUNT + " points in time, with "
-                    + maxHeapBytes + " bytes of heap");
-        }
     }
 
-    /** A memory segment grows after a point has opened it. Beyond the limit, the newest points close, which lose the least work. */
+    /** If the copies fail or fall behind, the newest points close, which lose the least work. The oldest always stays. */
     synchronized void closeExpiredPoints() {
         long nowNanos = nanoClock.getAsLong();
         closePoints(point -> nowNanos - point.openedNanos > point.lifetimeNanos);
-        while (computeHeapBytes() > maxHeapBytes) {
-            points.pollLastEntry().getValue().releaseReference();
+        List<Point> counted = listPoints(COPY_GRACE_PERIOD);
+        while (counted.size() > 1 && computeHeapBytes(counted) > limits.maxBytes()) {
+            Point newest = counted.removeLast();
+            LOG.warn(
+                    "Closing the point in time at seq_no {}: the points hold over {} bytes of heap",
+                    newest.watermark,
+                    limits.maxBytes());
+            closePoints(newest::equals);
+        }
+        maybeStartCopy();
+    }
+
+    private List<Point> listPoints(Duration minAge) {
+        long nowNanos = nanoClock.getAsLong();
+        return points.values().stream()
+                .filter(point -> nowNanos - point.openedNanos >= minAge.toNanos())
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    /** Most points of single requests close before they are {@link #EXPIRY_INTERVAL} old. */
+    private void maybeStartCopy() {
+        List<Point> candidates = listPoints(EXPIRY_INTERVAL);
+        if (!copying && computeHeapBytes(candidates) > limits.targetBytes()) {
+            candidates.stream()
+                    .flatMap(point -> point.views.values().stream())
+                    .filter(view -> !view.copyFailed
+                            && view.streamMemorySegments().findAny().isPresent())
+                    .findFirst()
+                    .map(SharedView::addReference)
+                    .ifPresent(view -> {
+                        copying = true;
+                        copyExecutor.execute(() -> copyView(view));
+                    });
+        }
+    }
+
+    private void copyView(SharedView source) {
+        try (source;
+                SharedView copy = new SharedView(currentViews.copyViewToDisk(source.view))) {
+            replaceViews(source, copy);
+        } catch (IOException | RuntimeException e) {
+            source.copyFailed = true;
+            LOG.warn("Cannot write the memory segments of a point in time on shard [{}] to disk", source.getShard(), e);
+        } finally {
+            synchronized (this) {
+                copying = false;
+                maybeStartCopy();
+            }
+        }
+    }
+
+    private synchronized void replaceViews(SharedView source, SharedView copy) {
+        for (Point point : points.values()) {
+            SharedView view = point.views.get(source.getShard());
+            if (view != null && view.getSearcher().equals(source.getSearcher())) {
+                point.views.put(source.getShard(), copy.addReference());
+                view.close();
+            }
         }
     }
 
@@ -115,56 +180,77 @@ final class PinnedViews implements ShardViews {
     private synchronized void closePoints(Predicate<Point> selector) {
         for (Point point : points.values().stream().filter(selector).toList()) {
             points.values().remove(point);
-            point.releaseReference();
+            point.views.values().forEach(ShardView::close);
         }
     }
 
-    /** Counts the memory segments, which points share, and each point's sets of live documents. */
-    private long computeHeapBytes() {
-        Set<LongSupplier> memorySegments = new HashSet<>();
-        long byteCount = 0;
-        for (Point point : points.values()) {
-            for (ShardView view : point.views.values()) {
-                for (LeafReaderContext leaf : view.getSearcher().getLeafContexts()) {
-                    byteCount += leaf.reader().hasDeletions() ? leaf.reader().maxDoc() / Byte.SIZE : 0;
-                    if (FilterLeafReader.unwrap(leaf.reader()) instanceof MemoryReader memory
-                            && memorySegments.add(memory.getSegmentBytes())) {
-                        byteCount += memory.getSegmentBytes().getAsLong();
-                    }
-                }
-            }
-        }
-        return byteCount;
+    /** Counts the memory segments and the sets of live documents, each once. */
+    private static long computeHeapBytes(List<Point> counted) {
+        List<SharedView> views =
+                counted.stream().flatMap(point -> point.views.values().stream()).toList();
+        return views.stream()
+                        .flatMap(SharedView::streamMemorySegments)
+                        .distinct()
+                        .mapToLong(LongSupplier::getAsLong)
+                        .sum()
+                + views.stream()
+                        .flatMap(SharedView::streamLeaves)
+                        .filter(LeafReader::hasDeletions)
+                        .distinct()
+                        .mapToLong(leaf -> leaf.maxDoc() / Byte.SIZE)
+                        .sum();
     }
 
-    @Override
-    public Optional<ShardView> acquireView(ShardId shard, long seqNo) {
+    Optional<ShardView> acquireView(ShardId shard, long seqNo) {
         return currentViews.acquireView(shard, seqNo).or(() -> acquirePinnedView(shard, seqNo));
     }
 
     private synchronized Optional<ShardView> acquirePinnedView(ShardId shard, long seqNo) {
         for (Point point : points.values()) {
-            ShardView view = point.watermark == seqNo ? point.views.get(shard) : null;
+            SharedView view = point.watermark == seqNo ? point.views.get(shard) : null;
             if (view != null) {
-                point.referenceCount.incrementAndGet();
-                return Optional.of(new SharedView(view, point));
+                return Optional.of(view.addReference());
             }
         }
         return Optional.empty();
     }
 
-    @Override
-    public void failReplica(ShardId shard, Throwable cause) {
+    void failReplica(ShardId shard, Throwable cause) {
         closePoints(point -> point.views.containsKey(shard));
         currentViews.failReplica(shard, cause);
     }
 
-    @Override
-    public void verifyReplica(ShardId shard) {
+    void verifyReplica(ShardId shard) {
         currentViews.verifyReplica(shard);
     }
 
-    private record SharedView(ShardView view, Point point) implements ShardView {
+    /** Has one reference for each point, read or copy that holds it. */
+    private static final class SharedView implements ShardView {
+        final ShardView view;
+        volatile boolean copyFailed;
+        private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+        SharedView(ShardView view) {
+            this.view = view;
+        }
+
+        SharedView addReference() {
+            referenceCount.incrementAndGet();
+            return this;
+        }
+
+        Stream<LeafReader> streamLeaves() {
+            return getSearcher().getLeafContexts().stream().map(LeafReaderContext::reader);
+        }
+
+        /** Returns the {@link MemoryReader#getSegmentBytes} of each. A memory segment grows after a point has opened it. */
+        Stream<LongSupplier> streamMemorySegments() {
+            return streamLeaves()
+                    .map(FilterLeafReader::unwrap)
+                    .filter(MemoryReader.class::isInstance)
+                    .map(leaf -> ((MemoryReader) leaf).getSegmentBytes());
+        }
+
         @Override
         public ShardId getShard() {
             return view.getShard();
@@ -187,7 +273,9 @@ final class PinnedViews implements ShardViews {
 
         @Override
         public void close() {
-            point.releaseReference();
+            if (referenceCount.decrementAndGet() == 0) {
+                view.close();
+            }
         }
     }
 }

@@ -72,10 +72,15 @@ public final class ShardSearchService implements AutoCloseable {
 
     private ShardSearchService(RoleContext context, ShardViews shardViews, ReadQueue readQueue) {
         this.context = context;
-        this.shardViews = new PinnedViews(
-                shardViews, context.loop()::getNanoTime, HeapBudget.FixedPool.POINTS_IN_TIME.getBytes());
+
         limits = SearchLimits.readLimits(context.settings());
         HeapBudget heap = context.getHeapBudget();
+        long pinnedBytes = HeapBudget.FixedPool.POINTS_IN_TIME.getBytes();
+        this.shardViews = new PinnedViews(
+                shardViews,
+                context.loop()::getNanoTime,
+                new PinnedViews.HeapLimits(pinnedBytes, pinnedBytes + heap.getBytes(Pool.LIVE_BUFFERS)),
+                task -> Thread.ofPlatform().name("point-in-time-copy").daemon().start(task));
         largeFetchPermits = FetchBudget.createPermits(limits, heap.getBytes(Pool.LARGE_READS));
         this.readQueue = readQueue;
         long cacheBytes = heap.getBytes(Pool.SEARCH_CACHE, context.settings(), SearchSettings.CACHE_RATIO);

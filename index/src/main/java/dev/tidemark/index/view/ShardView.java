@@ -6,7 +6,7 @@ import dev.tidemark.index.search.cache.CachedShard;
 import java.util.function.Supplier;
 import org.apache.lucene.search.IndexSearcher;
 
-/** One reference to a replica's reader at one tick. Closing it releases the reference. */
+/** One reference to a replica's reader at one tick. Closing it releases the reference, and never blocks. */
 public interface ShardView extends AutoCloseable {
     ShardId getShard();
 

@@ -2,13 +2,17 @@ package dev.tidemark.index.view;
 
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.search.cache.CachedShard;
+import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.lucene.search.IndexSearcher;
 
-/** A view that owns one reference to {@code snapshot}. */
-public record SnapshotView(ShardId shard, Layout layout, LuceneSnapshot snapshot) implements ShardView {
+/** A view that owns one reference to {@code snapshot}. If that is the last one, {@code closeExecutor} closes the files. */
+public record SnapshotView(ShardId shard, Layout layout, LuceneSnapshot snapshot, Executor closeExecutor)
+        implements ShardView {
     @Override
     public ShardId getShard() {
         return shard;
@@ -29,8 +33,13 @@ public record SnapshotView(ShardId shard, Layout layout, LuceneSnapshot snapshot
         return snapshot.getCachedShard(factory);
     }
 
+    /** See {@link ShardViews#copyViewToDisk}. */
+    public SnapshotView copyToDisk(LuceneNodeStorage storage) throws IOException {
+        return new SnapshotView(shard, layout, storage.copySnapshotToDisk(shard, layout, snapshot), closeExecutor);
+    }
+
     @Override
     public void close() {
-        snapshot.close();
+        snapshot.releaseReference(closeExecutor);
     }
 }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
+import dev.tidemark.index.memory.MemoryReader;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
@@ -22,8 +24,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexWriter;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,17 +42,21 @@ class PinnedViewsTest implements ShardViews {
     private static final ShardId SHARD = new ShardId(1, 1, 0);
     private static final Layout LAYOUT = new Layout(1, 0, false, "{}", "{}");
 
+    private LuceneNodeStorage nodeStorage;
     private ShardStorage storage;
+    private Executor closeExecutor = Runnable::run;
+    private boolean diskFull;
     private ShardWriter writer;
     private long watermark;
     private long nowNanos;
     private final List<LuceneSnapshot> snapshots = new ArrayList<>();
-    private final PinnedViews views = new PinnedViews(this, () -> nowNanos, 8 << 20);
+    private final PinnedViews views =
+            new PinnedViews(this, () -> nowNanos, new PinnedViews.HeapLimits(4 << 20, 8 << 20), Runnable::run);
 
     @BeforeEach
     void openShard(@TempDir Path directory) throws IOException {
-        storage = new LuceneNodeStorage(directory, IndexMetrics.registerMeters(new SimpleMeterRegistry()))
-                .openShard(SHARD, LAYOUT, _ -> {});
+        nodeStorage = new LuceneNodeStorage(directory, IndexMetrics.registerMeters(new SimpleMeterRegistry()));
+        storage = nodeStorage.openShard(SHARD, LAYOUT, _ -> {});
         storage.loadCommits();
         writer = storage.openWriter(null);
         addDocument();
@@ -138,8 +151,56 @@ class PinnedViewsTest implements ShardViews {
         while (watermark < 20) {
             addDocument();
         }
-        advanceClock(Duration.ZERO);
-        assertThat(countReferences()).isZero();
+        diskFull = true;
+        advanceClock(PinnedViews.COPY_GRACE_PERIOD);
+        assertThat(countReferences()).isOne();
+        assertThat(views.updatePoint(new PointInTimeRequest(0, 1, List.of(), 0, false))
+                        .shards())
+                .containsExactly(SHARD);
+    }
+
+    @Test
+    void copiesMemorySegmentsThatOutgrowTheLimitToDisk() throws IOException {
+        while (watermark < 20) {
+            openPoint(watermark);
+            addDocument();
+        }
+        advanceClock(PinnedViews.EXPIRY_INTERVAL);
+        advanceClock(PinnedViews.COPY_GRACE_PERIOD);
+        for (int seqNo = 1; seqNo < 20; seqNo++) {
+            try (ShardView view = views.acquireView(SHARD, seqNo).orElseThrow()) {
+                IndexReader reader = view.getSearcher().getIndexReader();
+                assertThat(reader.leaves())
+                        .noneMatch(leaf -> FilterLeafReader.unwrap(leaf.reader()) instanceof MemoryReader);
+                assertThat(reader.numDocs()).isEqualTo(seqNo);
+                assertThat(StoredDocuments.findDocument(reader, 1, "id" + seqNo).seqNo())
+                        .isEqualTo(seqNo);
+            }
+        }
+    }
+
+    /** A suspended flush can hold the monitor of the writer, and only the event loop, which expires points, resumes it. */
+    @Test
+    void expiresTheLastReferenceToAReaderWhileTheWriterIsLocked() throws Exception {
+        flushDocument();
+        List<Runnable> closeTasks = new CopyOnWriteArrayList<>();
+        closeExecutor = closeTasks::add;
+        openPoint(1);
+        flushDocument();
+        synchronized (FieldSupport.extraction().fieldValue("writer.writer", IndexWriter.class, snapshots.getLast())) {
+            CompletableFuture.runAsync(() -> advanceClock(Duration.ofSeconds(61)))
+                    .get(30, TimeUnit.SECONDS);
+        }
+        assertThat(closeTasks).hasSize(1);
+        closeTasks.getFirst().run();
+    }
+
+    private void flushDocument() throws IOException {
+        watermark++;
+        writer.applyRecord(
+                new Put(watermark, 1, "id" + watermark, 1, "{}".getBytes(StandardCharsets.UTF_8)),
+                ShardWriter.Mode.BACKFILL);
+        writer.openSnapshot().close();
     }
 
     @Override
@@ -148,7 +209,17 @@ class PinnedViewsTest implements ShardViews {
             return Optional.empty();
         }
         snapshots.add((LuceneSnapshot) ShardReadException.readShard(shard, writer::openSnapshot));
-        return Optional.of(new SnapshotView(shard, LAYOUT, snapshots.getLast()));
+        return Optional.of(new SnapshotView(shard, LAYOUT, snapshots.getLast(), closeExecutor));
+    }
+
+    @Override
+    public ShardView copyViewToDisk(ShardView view) throws IOException {
+        if (diskFull) {
+            throw new IOException("No space left on device");
+        }
+        SnapshotView copy = ((SnapshotView) view).copyToDisk(nodeStorage);
+        snapshots.add(copy.snapshot());
+        return copy;
     }
 
     @Override

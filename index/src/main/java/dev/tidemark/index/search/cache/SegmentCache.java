@@ -202,8 +202,9 @@ public final class SegmentCache {
     /** The entries of one segment. */
     final class SegmentEntries {
         private final Map<FieldKey, Entry> entries = new ConcurrentHashMap<>();
-        private final Map<String, FieldLengths> lengths = new HashMap<>();
+        private final Map<String, FieldLengths> lengths = new ConcurrentHashMap<>();
         private final long indexId;
+        private volatile boolean lengthFileRead;
 
         /** The open cores of this segment. Guarded by the cache's lock. */
         private int coreCount;
@@ -214,13 +215,13 @@ public final class SegmentCache {
 
         /** Scores need the lengths, so they are outside the byte limit. They take about one byte per document. */
         FieldLengths getLengths(LeafReader reader, String fieldName) throws IOException {
-            synchronized (lengths) {
-                if (lengths.isEmpty()) {
-                    FieldLengthFile.readFields(reader)
-                            .forEach((name, stored) -> lengths.put(name, new FieldLengths(name, stored)));
-                }
-                return lengths.computeIfAbsent(fieldName, _ -> new FieldLengths(fieldName, null));
+            // Opening the file can suspend a background task, so it holds no lock that a search needs.
+            if (!lengthFileRead) {
+                FieldLengthFile.readFields(reader)
+                        .forEach((name, stored) -> lengths.putIfAbsent(name, new FieldLengths(name, stored)));
+                lengthFileRead = true;
             }
+            return lengths.computeIfAbsent(fieldName, _ -> new FieldLengths(fieldName, null));
         }
 
         private void warmLengths(LeafReader reader) throws IOException {
