@@ -147,6 +147,11 @@ class GatewayRoleTest implements HomeClient, RegionReader {
     }
 
     @Override
+    public CompletableFuture<Boolean> probeShards(String indexName) {
+        return CompletableFuture.completedFuture(!replicas.isEmpty());
+    }
+
+    @Override
     public Optional<RegionStatus> findRegionStatus() {
         LinkStatus link = new LinkStatus(null, null, List.of(), 5, 0, 0, 0, false);
         return Optional.of(
@@ -213,6 +218,11 @@ class GatewayRoleTest implements HomeClient, RegionReader {
         homeCalls.take().saveOperations();
         assertThat(connection.readResponse().getText()).contains("504", "saved at seq_no [9]");
 
+        connection.sendRequest("PUT /items/_doc/4?refresh&timeout=200ms", "{}");
+        homeCalls.take().saveOperations();
+        assertThat(connection.readResponse().getText()).contains("504", "saved at seq_no [4]");
+
+        replicas = Map.of("a", reportReplica(10));
         connection.sendRequest("PUT /items/_doc/9?refresh", "{}");
         homeCalls.take().saveOperations();
         point = new Tick(10, 2, 1);

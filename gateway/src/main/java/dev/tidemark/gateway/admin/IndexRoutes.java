@@ -140,7 +140,12 @@ public final class IndexRoutes {
         Duration timeout = home.getTimeout(request);
         request.parseBodyObject();
         return home.callOnce(request, new CreateIndexRequest(indexName, request.getBody()))
-                .thenCompose(created -> awaitCatalog(request, created, timeout))
+                .thenCompose(created -> request.cancelOnDisconnect(waiter.awaitSearchable(
+                                indexName,
+                                created.tickSeqNo(),
+                                created.catalog().history().getLastEpochId(),
+                                timeout))
+                        .handle((_, failure) -> failure == null))
                 .thenApply(visible -> RestResponse.ofJson(
                         200,
                         Json.MAPPER
@@ -229,8 +234,8 @@ public final class IndexRoutes {
         String indexName = request.findIndexName();
         Duration timeout = home.getTimeout(request);
         return home.callIdempotent(request, new RefreshRequest())
-                .thenCompose(commit -> request.cancelOnDisconnect(
-                        waiter.awaitWatermark(commit.seqNo(), commit.history().getLastEpochId(), timeout)))
+                .thenCompose(commit -> request.cancelOnDisconnect(waiter.awaitSearchable(
+                        indexName, commit.seqNo(), commit.history().getLastEpochId(), timeout)))
                 .thenApply(point -> {
                     int shardCount = RegionWaiter.selectIndexes(point.catalog(), indexName).stream()
                             .mapToInt(index -> index.getActiveGeneration(point.region())

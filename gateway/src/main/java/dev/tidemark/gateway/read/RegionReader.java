@@ -1,9 +1,14 @@
 package dev.tidemark.gateway.read;
 
 import dev.tidemark.channel.readpoint.RegionStatus;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.index.search.ShardGetRequest;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs reads at the region's read point. Thread-safe and non-blocking. */
 public interface RegionReader {
@@ -14,6 +19,30 @@ public interface RegionReader {
      */
     <T> CompletableFuture<ReadResult<T>> read(
             FreshnessDemand demand, Function<ReadSession, CompletableFuture<T>> operation);
+
+    /** Returns whether every shard of {@code indexName}, or of all indexes if that is null, answers one lookup without ids. An index that does not exist has no shards. */
+    default CompletableFuture<Boolean> probeShards(@Nullable String indexName) {
+        return read(FreshnessDemand.NONE, session -> {
+                    Catalog catalog = session.getCatalog();
+                    List<ShardId> shards = (indexName == null
+                                    ? catalog.indexes().stream()
+                                    : catalog.findIndex(indexName).stream())
+                            .flatMap(index -> index.listShards(session.getActiveGeneration(index)).stream())
+                            .toList();
+                    return session.scatter(
+                                    shards, true, nodeShards -> createEmptyLookup(session.getWatermark(), nodeShards))
+                            .handle((_, failure) -> failure == null);
+                })
+                .thenApply(result -> result instanceof ReadResult.Success<Boolean> success && success.value());
+    }
+
+    private static ShardGetRequest createEmptyLookup(long watermark, List<ShardId> shards) {
+        return new ShardGetRequest(
+                watermark,
+                shards.stream()
+                        .map(shard -> new ShardGetRequest.ShardIds(shard, List.of()))
+                        .toList());
+    }
 
     /** Returns a relay's recent view of the region, unless no relay has answered within the last second. */
     Optional<RegionStatus> findRegionStatus();

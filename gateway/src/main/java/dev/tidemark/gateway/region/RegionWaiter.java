@@ -10,6 +10,7 @@ import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.gateway.read.RegionReader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -66,6 +67,39 @@ public final class RegionWaiter {
             return point;
         });
         result.whenComplete((_, _) -> lastPoint.cancel(false));
+        return result;
+    }
+
+    /**
+     * Like {@link #awaitWatermark}, but also waits until every shard of {@code indexName}, or of all indexes if that is
+     * null, answers a read. The watermark alone does not show that, because it passes a lost shard.
+     */
+    public CompletableFuture<ReadPoint> awaitSearchable(
+            @Nullable String indexName, long seqNo, long epochId, Duration timeout) {
+        long deadline = loop.getNanoTime() + timeout.toNanos();
+        CompletableFuture<ReadPoint> watermark = awaitWatermark(seqNo, epochId, timeout);
+        CompletableFuture<Boolean> searchable = new CompletableFuture<>();
+        CompletableFuture<ReadPoint> result = watermark.thenCompose(point -> {
+            EventLoop.Timer timer = loop.schedule(
+                    Duration.ofNanos(Math.max(deadline - loop.getNanoTime(), MAX_ATTEMPT_TIMEOUT.toNanos())),
+                    () -> searchable.complete(false));
+            runProbe(() -> reader.probeShards(indexName), Boolean::booleanValue, deadline, searchable);
+            return searchable.handle((answered, failure) -> {
+                timer.cancel();
+                if (failure != null || !answered) {
+                    throw new ApiException(
+                            504,
+                            "timeout_exception",
+                            "a shard of [" + Objects.requireNonNullElse(indexName, "_all")
+                                    + "] was not searchable in this region within [" + timeout.toMillis() + "ms]");
+                }
+                return point;
+            });
+        });
+        result.whenComplete((_, _) -> {
+            watermark.cancel(false);
+            searchable.cancel(false);
+        });
         return result;
     }
 

@@ -19,10 +19,14 @@ import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.api.WriteSender;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /** The endpoints that write documents. */
 public final class WriteRoutes {
@@ -96,7 +100,7 @@ public final class WriteRoutes {
         }
         return forwarder
                 .sendOperation(item.toOperation(request.getBody()), writeOptions)
-                .thenCompose(result -> awaitRefresh(request, writeOptions, List.of(result)))
+                .thenCompose(result -> awaitRefresh(request, writeOptions, List.of(item), List.of(result)))
                 .thenApply(results ->
                         WriteResponses.formatSingleResult(item, results.getFirst(), writeOptions.forcesRefresh()));
     }
@@ -108,7 +112,7 @@ public final class WriteRoutes {
                 request.getRequiredBody(), request.findIndexName(), limits, request::reserveMemory);
         return new BulkExecution(request, items, forwarder, workers, writeOptions)
                 .sendRemainingItems()
-                .thenCompose(results -> awaitRefresh(request, writeOptions, results))
+                .thenCompose(results -> awaitRefresh(request, writeOptions, items, results))
                 .thenApplyAsync(
                         results -> WriteResponses.formatBulkResults(
                                 items,
@@ -126,37 +130,52 @@ public final class WriteRoutes {
                 .deleteMatches(protocol.parseDemand(request), workers)
                 .thenCompose(lastSeqNo -> lastSeqNo == 0 || options.refresh() == WriteOptions.Refresh.FALSE
                         ? CompletableFuture.completedFuture(false)
-                        : request.cancelOnDisconnect(
-                                        waiter.awaitWatermark(lastSeqNo, forwarder.getLastEpochId(), options.timeout()))
+                        : request.cancelOnDisconnect(waiter.awaitSearchable(
+                                        request.getIndexName(),
+                                        lastSeqNo,
+                                        forwarder.getLastEpochId(),
+                                        options.timeout()))
                                 .handle((_, failure) -> failure != null))
                 .thenApply(timedOut -> operation.formatResult((loop.getNanoTime() - startNanos) / 1_000_000, timedOut));
     }
 
     /** A write that is saved but not searchable in time gets 504: success would break the promise of a refresh. */
     private CompletableFuture<List<WriteResult>> awaitRefresh(
-            RestRequest request, WriteOptions writeOptions, List<WriteResult> results) {
+            RestRequest request, WriteOptions writeOptions, List<WriteItem> items, List<WriteResult> results) {
         long lastSeqNo = writeOptions.refresh() == WriteOptions.Refresh.FALSE
                 ? 0
                 : results.stream().mapToLong(WriteResult::seqNo).max().orElse(0);
         if (lastSeqNo == 0) {
             return CompletableFuture.completedFuture(results);
         }
-        return request.cancelOnDisconnect(
-                        waiter.awaitWatermark(lastSeqNo, forwarder.getLastEpochId(), writeOptions.timeout()))
-                .handle((_, failure) -> failure == null
-                        ? results
-                        : results.stream()
-                                .map(WriteRoutes::reportRefreshTimeout)
-                                .toList());
+        Map<String, CompletableFuture<Boolean>> searchableByIndex = new HashMap<>();
+        for (int i = 0; i < items.size(); i++) {
+            if (results.get(i).error() == null) {
+                searchableByIndex.computeIfAbsent(
+                        items.get(i).indexName(),
+                        indexName -> request.cancelOnDisconnect(waiter.awaitSearchable(
+                                        indexName, lastSeqNo, forwarder.getLastEpochId(), writeOptions.timeout()))
+                                .handle((_, failure) -> failure == null));
+            }
+        }
+        return CompletableFuture.allOf(searchableByIndex.values().toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(
+                        _ -> IntStream.range(0, items.size())
+                                .mapToObj(i -> results.get(i).error() != null
+                                                || Objects.requireNonNull(searchableByIndex.get(
+                                                                items.get(i).indexName()))
+                                                        .join()
+                                        ? results.get(i)
+                                        : reportRefreshTimeout(results.get(i)))
+                                .toList(),
+                        workers);
     }
 
     private static WriteResult reportRefreshTimeout(WriteResult result) {
-        return result.error() != null
-                ? result
-                : WriteResult.ofFailure(new ApiError(
-                        504,
-                        "timeout_exception",
-                        "the write is saved at seq_no [" + result.seqNo()
-                                + "], but was not searchable in this region within [timeout]"));
+        return WriteResult.ofFailure(new ApiError(
+                504,
+                "timeout_exception",
+                "the write is saved at seq_no [" + result.seqNo()
+                        + "], but was not searchable in this region within [timeout]"));
     }
 }

@@ -23,6 +23,7 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.index.search.ShardGetRequest;
 import dev.tidemark.index.view.ShardViews;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
@@ -48,6 +49,7 @@ import java.util.stream.Stream;
 
 /** The real read path of some gateways, between simulated relays and index nodes. */
 final class SimulatedReadRegion {
+    static final long EPOCH_ID = 7;
     private static final List<String> RELAYS = List.of("relay-1", "relay-2", "relay-3");
     private static final Duration MAX_QUEUE_DELAY = Duration.ofMillis(200);
 
@@ -143,7 +145,8 @@ final class SimulatedReadRegion {
                 Generation.Source.HOME,
                 Map.of("eu", placement));
         index = new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null);
-        Catalog catalog = new Catalog(1, History.EMPTY, topology, List.of(index), Settings.DEFAULTS);
+        Catalog catalog =
+                new Catalog(1, History.EMPTY.appendEpoch(EPOCH_ID, 1), topology, List.of(index), Settings.DEFAULTS);
         RELAYS.forEach(relay -> startRelay(relay, catalog));
         indexNodes.forEach((name, node) -> {
             RoleContext context = network.startRole(name, Role.INDEX, Settings.DEFAULTS);
@@ -152,6 +155,13 @@ final class SimulatedReadRegion {
                             ShardRequest.class,
                             context.loop(),
                             (_, request) -> node.handleRequest(context.loop(), request));
+            context.endpoint()
+                    .onRequest(
+                            ShardGetRequest.class,
+                            context.loop(),
+                            (_, request) -> node.handleRequest(
+                                            context.loop(), new ShardRequest(request.watermark(), false))
+                                    .thenApply(_ -> new ShardGetRequest.FoundDocuments(List.of())));
         });
         for (String gateway : gateways) {
             RoleContext context = delayFailureDetection(network.startRole(gateway, Role.GATEWAY, Settings.DEFAULTS));
@@ -188,6 +198,10 @@ final class SimulatedReadRegion {
         pauseNanosByNode.put(node, clientLoop.getNanoTime());
         network.getProcess(node).pause();
         simulation.schedule(duration.toNanos(), network.getProcess(node)::resume);
+    }
+
+    RegionReader getReader() {
+        return readers.getFirst();
     }
 
     IndexNode getNode(String name) {
