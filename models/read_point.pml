@@ -9,16 +9,19 @@
  *
  * With WITNESS, a relay that had reached its floor and whose register is not rolled back knows so (RegisterWitness). It
  * may take its floor from one other relay whose register is complete.
- * With MOVES, a rolled-back relay may find the witness of an earlier incarnation, on a machine that it had left. The
- * other relay then knows a later incarnation number. That assumes a finished merge since the relay left that machine;
- * UNMERGED_MOVE drops the assumption.
+ * With MOVES, relay 0 moves between two machines, each with its own disk and witness, after a finished merge. The peers
+ * then know a later incarnation number than the witness that it has left. With UNMERGED_MOVE it moves at any time. A
+ * witness expires some time after its process has ended, and a relay that has not finished its merge takes home's
+ * position only after that time.
  *
  * Checked: a read returns no less than any read that finished before it began, and never a tick that the shards have
  * yet to reach.
  *
- * Parameters: TICKS ticks; RESTARTS restarts. The rule assumes one disk loss at a time: the previous relay's register
+ * Parameters: TICKS ticks; RESTARTS restarts; ONE_GATEWAY.
+ * The rule assumes one disk loss at a time: the previous relay's register
  * has reached its floor, and no round of a read spans two losses. OVERLAPPING_LOSSES and ROUND_SPANS_LOSSES each drop
- * one of these assumptions.
+ * one of these assumptions. Three losses in a row need one more, MERGED_LOSSES: every relay has finished its merge.
+ * Otherwise its incarnation number can be lost with the only peer that stored it, and is then used twice.
  *
  * Each flag removes one rule:
  *   NO_FLOOR           a restarted relay answers at once
@@ -29,6 +32,9 @@
  *   ADOPT_HOME         home's position becomes the register's value in place of a floor
  *   NO_WITNESS_CHECK   a relay takes a rolled-back register for proved
  *   NO_WITNESS_INCARNATION  a witness is valid whatever its incarnation number
+ *   NO_WITNESS_EXPIRY  a witness is valid whatever its age
+ *   NO_EXPIRY_WAIT     a relay takes home's position at once
+ *   WITNESS_SKIPS_WAIT a relay with a witness takes home's position before a peer has confirmed its incarnation number
  */
 #ifndef TICKS
 #define TICKS 1
@@ -135,8 +141,42 @@ first_reply:
 #else
 #define MAY_RESTART (relay[r].tick >= relay[r].floor && spans_restart[0] + spans_restart[1] == 0)
 #endif
+#ifdef MERGED_LOSSES
+bool merging[3];
+#define SET_MERGING(value) merging[r] = value
+#define MAY_LOSE_DISK (MAY_RESTART && merging[0] + merging[1] + merging[2] == 0)
+#else
+#define SET_MERGING(value) skip
+#define MAY_LOSE_DISK MAY_RESTART
+#endif
 #define FIRST_PEER (r + 1 + first_peer) % 3
 #define SECOND_PEER (r + 2 - first_peer) % 3
+
+#ifdef MOVES
+typedef Witness { bool exists = true; byte incarnation };
+Witness witness[3];
+
+/* The machine on which relay 0 does not run. */
+Relay other_disk;
+bool other_witness_exists, other_witness_expired = true;
+byte other_witness_incarnation;
+
+#define SWAP(a, b) position = a; a = b; b = position; position = 0
+#endif
+
+#ifdef UNMERGED_MOVE
+#define MAY_MOVE (MAY_RESTART || (r == 0 && spans_restart[0] + spans_restart[1] == 0))
+#else
+#define MAY_MOVE (MAY_RESTART && merge_step == 4)
+#endif
+
+#if !defined(MOVES) || defined(NO_EXPIRY_WAIT)
+#define MAY_USE_HOME true
+#elif defined(WITNESS_SKIPS_WAIT)
+#define MAY_USE_HOME (other_witness_expired || proved)
+#else
+#define MAY_USE_HOME other_witness_expired
+#endif
 
 /* Step 0 and 1 of a merge learn the previous incarnation number; step 2 and 3 store a higher one on the peers. */
 inline merge_peer(peer) {
@@ -147,8 +187,9 @@ inline merge_peer(peer) {
   if
   :: merge_step == 2 -> new_incarnation = relay[r].incarnation[r] + 1
   :: merge_step == 4 ->
+     SET_MERGING(false);
 #ifdef MOVES
-     merged_incarnation[r] = new_incarnation;
+     witness[r].exists = true; witness[r].incarnation = new_incarnation; proved = false;
 #endif
      relay[r].floor = MIN(relay[r].floor, relay[r].tick); new_incarnation = 0
   :: else
@@ -158,14 +199,28 @@ inline merge_peer(peer) {
 active proctype Restarts() {
   byte r, restart_count, merge_step = 4, first_peer, new_incarnation, position;
   bool proved;
-#ifdef MOVES
-  byte merged_incarnation[3], witness_incarnation;
-#endif
   do
+#ifdef MOVES
+  :: d_step { !other_witness_expired -> other_witness_expired = true }
+  :: d_step {
+       restart_count < RESTARTS && MAY_MOVE ->
+       r = 0; restart_count++; SET_MERGING(true);
+       spans_restart[0] = in_round[0]; spans_restart[1] = in_round[1];
+#ifndef NO_WITNESS_EXPIRY
+       other_witness_exists = other_witness_exists && !other_witness_expired;
+#endif
+       SWAP(relay[0].tick, other_disk.tick);
+       for (i : 0 .. 2) { SWAP(relay[0].incarnation[i], other_disk.incarnation[i]) }
+       SWAP(witness[0].exists, other_witness_exists);
+       SWAP(witness[0].incarnation, other_witness_incarnation);
+       other_witness_expired = false; proved = witness[0].exists;
+       relay[0].floor = UNKNOWN; merge_step = 0; first_peer = 0; new_incarnation = 0
+     }
+#endif
   :: atomic {
-       restart_count < RESTARTS && MAY_RESTART ->
+       restart_count < RESTARTS && MAY_LOSE_DISK ->
        choose(r, 2); r = (restart_count == 0 -> 0 : r);  /* By symmetry, relay 0 restarts first. */
-       restart_count++;
+       restart_count++; SET_MERGING(true);
        spans_restart[0] = in_round[0]; spans_restart[1] = in_round[1];
        choose(position, relay[r].tick); relay[r].tick = position; position = 0;
        for (i : 0 .. 2) { relay[r].incarnation[i] = 0 }
@@ -176,13 +231,7 @@ active proctype Restarts() {
        proved = false;
 #endif
 #ifdef MOVES
-       if
-       :: merged_incarnation[r] > 0 -> proved = true; choose(witness_incarnation, merged_incarnation[r] - 1)
-#ifdef UNMERGED_MOVE
-       :: proved = true; witness_incarnation = merged_incarnation[r]
-#endif
-       :: witness_incarnation = 0
-       fi;
+       witness[r].exists = false; witness[r].incarnation = 0;
 #endif
 #ifndef NO_FLOOR
        relay[r].floor = UNKNOWN; merge_step = 0
@@ -192,19 +241,21 @@ active proctype Restarts() {
   :: atomic {
        restart_count < RESTARTS && MAY_RESTART ->
        choose(r, 2); r = (restart_count == 0 -> 0 : r);
-       restart_count++;
+       restart_count++; SET_MERGING(true);
+       relay[r].floor = UNKNOWN; merge_step = 0; new_incarnation = 0;
 #ifdef MOVES
-       witness_incarnation = merged_incarnation[r];
+       proved = witness[r].exists
+#else
+       proved = true
 #endif
-       relay[r].floor = UNKNOWN; merge_step = 0; new_incarnation = 0; proved = true
      }
   :: atomic {
-       proved && relay[r].floor == UNKNOWN ->
+       proved && relay[r].floor > relay[r].tick ->
        choose(position, 1);
        relay[r].tick = MAX(relay[r].tick, relay[(r + 1 + position) % 3].tick);
 #if defined(MOVES) && !defined(NO_WITNESS_INCARNATION)
        relay[r].incarnation[r] = MAX(relay[r].incarnation[r], relay[(r + 1 + position) % 3].incarnation[r]);
-       relay[r].floor = (relay[r].incarnation[r] > witness_incarnation -> UNKNOWN : relay[r].tick);
+       relay[r].floor = (relay[r].incarnation[r] > witness[r].incarnation -> relay[r].floor : relay[r].tick);
 #else
        relay[r].floor = relay[r].tick;
 #endif
@@ -226,7 +277,7 @@ active proctype Restarts() {
        first_peer = 0
      }
   :: atomic {
-       relay[r].floor == UNKNOWN ->
+       relay[r].floor == UNKNOWN && MAY_USE_HOME ->
 #if defined(STALE_HOME)
        choose(position, home_tick); relay[r].floor = position; position = 0
 #elif defined(ADOPT_HOME)
@@ -239,5 +290,9 @@ active proctype Restarts() {
 }
 
 init {
+#ifdef ONE_GATEWAY
+  run Gateway(0)
+#else
   atomic { run Gateway(0); run Gateway(1) }
+#endif
 }

@@ -10,6 +10,7 @@ import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -163,6 +164,9 @@ class NodeFailureIT {
         processes.getEndpoints().nodes().keySet().forEach(processes::killNode);
         processes.getEndpoints().nodes().keySet().stream()
                 .filter(node -> !deadNodes.contains(node))
+                // The witnesses of the relays expire, and only the cut-off region depends on them.
+                .sorted(Comparator.comparing(node ->
+                        !processes.getTopology().listVotingRelays(REMOTE).contains(node)))
                 .forEach(node -> processes.startNode(node, false));
         try {
             cluster.executeWithRetries(HOME, "PUT", "/majority/_doc/2?refresh", "{}");

@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * One relay's part of the max-register, with its restart rule (I9). Any disk may be an old copy, so after every start
  * the register answers only at or above a floor that covers all points published before. The floor comes from merging
  * both other registers, or from home's commit position. A relay whose {@link RegisterWitness} proves its disk current needs
- * only one other register, which must be complete too, if neither home nor the third relay answers.
+ * only one other register, which must be complete too. Without that proof and without the merge, a peer may not know that the
+ * relay has moved to this machine. It then takes home's position only once a witness on any other machine has expired.
  *
  * <p>A relay that replaces another stores the new voting set on two relays of the old set, so that no old majority can
  * publish a point any more. These are both peers, whose replies then disqualify the leaving relay's; or one peer and
@@ -44,7 +45,6 @@ final class MaxRegister {
     private static final int MAX_WAITING_REQUESTS = 4_096;
     private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MERGE_RETRY_DELAY = Duration.ofMillis(100);
-    private static final Duration WITNESS_DELAY = Duration.ofSeconds(2);
     private static final Duration INCARNATION_POLL_INTERVAL = Duration.ofSeconds(1);
 
     /** A request that is answered once {@code poll} returns true. */
@@ -63,12 +63,16 @@ final class MaxRegister {
     private long minimumIncarnation;
     private boolean forced;
     private boolean merged;
+    private boolean expiryWaitLogged;
 
     /** The register after the merge, or -1 before. A joining relay takes no floor below it. */
     private long mergedSeqNo = -1;
 
     /** No earlier process of this relay has seen a catalog after this position of home. */
     private long firstHomeSeqNo = UNKNOWN_SEQ_NO;
+
+    /** The lowest position of home that can become the floor. */
+    private long homeFloorSeqNo = UNKNOWN_SEQ_NO;
 
     /** When the leaving relay confirmed that it votes no more, or null before. */
     private @Nullable Long handoverNanos;
@@ -81,7 +85,7 @@ final class MaxRegister {
     MaxRegister(
             RoleContext context,
             Disk disk,
-            @Nullable Disk witnessDisk,
+            WitnessStorage witnessStorage,
             Executor diskExecutor,
             FreshnessTracker freshness,
             LaggingReplicaCache laggingReplicas) {
@@ -92,7 +96,7 @@ final class MaxRegister {
         startNanos = context.loop().getNanoTime();
         forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
         store = new RegisterStore(disk, diskExecutor, context.loop(), this::pollWaitingRequests);
-        witness = new RegisterWitness(witnessDisk, store.getDurableState());
+        witness = new RegisterWitness(witnessStorage, store.getDurableState());
     }
 
     void start() {
@@ -115,7 +119,12 @@ final class MaxRegister {
         });
         VotingSet storedSet = getVotingSet();
         context.loop().execute(() -> mergePeers(storedSet, 0));
-        context.loop().schedulePeriodically(INCARNATION_POLL_INTERVAL, this::pollOwnIncarnation);
+        context.loop().schedulePeriodically(INCARNATION_POLL_INTERVAL, () -> {
+            recordWitness();
+            maybeTakeHomeFloor();
+            maybeLogExpiryWait();
+            pollOwnIncarnation();
+        });
     }
 
     /**
@@ -169,6 +178,7 @@ final class MaxRegister {
             witness.discardProof();
             // A floor covers only the points that were published before it was taken, or while this relay voted.
             floorSeqNo = UNKNOWN_SEQ_NO;
+            homeFloorSeqNo = UNKNOWN_SEQ_NO;
             mergedSeqNo = -1;
             merged = false;
         }
@@ -210,7 +220,25 @@ final class MaxRegister {
         firstHomeSeqNo = Math.min(firstHomeSeqNo, seqNo);
         boolean fenced = mergedSeqNo >= 0 || (handoverNanos != null && probeNanoTime - handoverNanos >= 0);
         if (isVoting() && (!isJoining() || fenced)) {
-            lowerFloor(Math.max(seqNo, mergedSeqNo));
+            homeFloorSeqNo = Math.min(homeFloorSeqNo, Math.max(seqNo, mergedSeqNo));
+            maybeTakeHomeFloor();
+        }
+    }
+
+    private void maybeTakeHomeFloor() {
+        boolean areOtherWitnessesInvalid =
+                mergedSeqNo >= 0 || context.loop().getNanoTime() - startNanos >= RegisterWitness.EXPIRY_WAIT.toNanos();
+        if (homeFloorSeqNo < floorSeqNo && areOtherWitnessesInvalid) {
+            lowerFloor(homeFloorSeqNo);
+        }
+    }
+
+    private void maybeLogExpiryWait() {
+        if (!expiryWaitLogged && floorSeqNo == UNKNOWN_SEQ_NO && homeFloorSeqNo != UNKNOWN_SEQ_NO) {
+            expiryWaitLogged = true;
+            LOG.warn(
+                    "this relay votes {} s after its start, or once both peers answer, because no two witnesses prove the read point",
+                    RegisterWitness.EXPIRY_WAIT.toSeconds());
         }
     }
 
@@ -274,19 +302,26 @@ final class MaxRegister {
         }
     }
 
-    /** Every reply comes from here, so the witness has each state before another node does. */
-    private RegisterValue readValue() {
+    /** Records the durable state in the witness, and returns whether the register is complete. */
+    private boolean recordWitness() {
         RegisterState state = store.getDurableState();
         boolean hasReachedFloor = hasReachedFloor()
                 && state.votingSet().findVoter(localNode).equals(getVotingSet().findVoter(localNode));
         witness.recordState(state, hasReachedFloor);
+        return hasReachedFloor || hasWitnessProof();
+    }
+
+    /** Every reply comes from here, so the witness has each state before another node does. */
+    private RegisterValue readValue() {
+        RegisterState state = store.getDurableState();
+        boolean complete = recordWitness();
         return new RegisterValue(
                 localNode,
                 state.tick(),
                 state.incarnations(),
                 getVotingSet(),
                 !state.voted(),
-                hasReachedFloor || hasWitnessProof(),
+                complete,
                 freshness.findLagNanos(state.tick()),
                 store.findCatalog(state.tick().catalogSeqNo())
                         .map(catalog -> laggingReplicas.listReplicas(state.tick(), catalog))
@@ -321,8 +356,8 @@ final class MaxRegister {
                             if (request.votingSet().version() != getVotingSet().version()) {
                                 return;
                             }
+                            maybeRecoverFromWitness(values);
                             if (failure != null) {
-                                maybeRecoverFromWitness(values);
                                 maybeForceRecovery(peer, values);
                                 context.loop().schedule(MERGE_RETRY_DELAY, () -> mergePeer(peer, request, values));
                             } else if (values.size()
@@ -393,15 +428,9 @@ final class MaxRegister {
         return witness.hasProof(store.getPendingState().getIncarnation(localNode));
     }
 
-    /**
-     * Two complete registers include every published point, because each was confirmed by two of the three. A floor from
-     * home takes precedence: it also covers a process on another machine that never finished a merge.
-     */
+    /** Two complete registers include every published point, because each was confirmed by two of the three. */
     private void maybeRecoverFromWitness(List<RegisterValue> values) {
-        if (floorSeqNo == UNKNOWN_SEQ_NO
-                && context.loop().getNanoTime() - startNanos >= WITNESS_DELAY.toNanos()
-                && hasWitnessProof()
-                && values.stream().filter(RegisterValue::complete).count() >= 2) {
+        if (hasWitnessProof() && values.stream().filter(RegisterValue::complete).count() >= 2) {
             lowerFloor(store.getPendingState().tick().seqNo());
         }
     }

@@ -31,7 +31,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +79,7 @@ public final class ReadPointService implements RelayObserver {
     private ReadPointService(
             RoleContext context,
             Disk disk,
-            @Nullable Disk witnessDisk,
+            WitnessStorage witnessStorage,
             Executor diskExecutor,
             HomeClient home,
             Supplier<LinkStatus> linkStatus) {
@@ -95,7 +94,7 @@ public final class ReadPointService implements RelayObserver {
         lagLogger = new LagLogger(loop, freshness);
         replicas = new ReplicaTable(loop);
         laggingReplicas = new LaggingReplicaCache(region, replicas::getLiveReplicasByNode);
-        register = new MaxRegister(context, disk, witnessDisk, diskExecutor, freshness, laggingReplicas);
+        register = new MaxRegister(context, disk, witnessStorage, diskExecutor, freshness, laggingReplicas);
         store = register.getStore();
         readiness = new ReadinessMonitor(context);
         exchangeClient = new ExchangeClient(context);
@@ -109,11 +108,11 @@ public final class ReadPointService implements RelayObserver {
     public static ReadPointService start(
             RoleContext context,
             Disk disk,
-            @Nullable Disk witnessDisk,
+            WitnessStorage witnessStorage,
             Executor diskExecutor,
             HomeClient home,
             Supplier<LinkStatus> linkStatus) {
-        ReadPointService service = new ReadPointService(context, disk, witnessDisk, diskExecutor, home, linkStatus);
+        ReadPointService service = new ReadPointService(context, disk, witnessStorage, diskExecutor, home, linkStatus);
         context.endpoint()
                 .onRequest(
                         ReadinessProbe.class,

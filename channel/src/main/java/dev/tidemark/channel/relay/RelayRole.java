@@ -4,6 +4,7 @@ import dev.tidemark.channel.DiskThreads;
 import dev.tidemark.channel.log.SegmentLog;
 import dev.tidemark.channel.readpoint.ReadPointService;
 import dev.tidemark.channel.readpoint.RelayObserver;
+import dev.tidemark.channel.readpoint.WitnessStorage;
 import dev.tidemark.channel.uplink.HomeClient;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.channel.uplink.RoutingHomeClient;
@@ -51,7 +52,8 @@ public final class RelayRole implements AutoCloseable {
                         ReadPointService.start(
                                 readPointContext,
                                 registerDisk,
-                                WitnessDirectory.openDisk(readPointContext.settings()),
+                                new WitnessStorage(
+                                        WitnessDirectory.openDisk(readPointContext.settings()), System::nanoTime),
                                 registerExecutor,
                                 home,
                                 status),

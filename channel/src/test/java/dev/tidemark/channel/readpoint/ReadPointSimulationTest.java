@@ -109,7 +109,7 @@ class ReadPointSimulationTest {
         startRegion(4);
         region.network.getProcess(RELAYS.get(0)).kill();
         restartRelay(RELAYS.get(1), new SimulatedDisk());
-        region.simulation.runFor(Duration.ofSeconds(2));
+        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(2));
         assertThat(violation).isNull();
         assertThat(highestFinishedRead.number())
                 .isGreaterThan(region.getCommittedTick().number() - 4);
@@ -121,7 +121,7 @@ class ReadPointSimulationTest {
         Set<String> blockedRelays = new HashSet<>(RELAYS.subList(0, 2));
         region.network.setPartition((from, to) -> from.equals(RELAYS.get(2)) && blockedRelays.contains(to));
         RELAYS.subList(0, 2).forEach(relay -> restartRelay(relay, new SimulatedDisk()));
-        region.simulation.runFor(Duration.ofSeconds(1));
+        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(1));
         blockedRelays.remove(RELAYS.get(0));
         region.simulation.runFor(Duration.ofSeconds(3));
         region.network.getProcess(RELAYS.get(2)).kill();
@@ -166,7 +166,7 @@ class ReadPointSimulationTest {
         restartRelay(RELAYS.get(0), new SimulatedDisk());
         restartRelay(RELAYS.get(1), new SimulatedDisk());
         GATEWAYS.forEach(this::startReads);
-        region.simulation.runFor(Duration.ofSeconds(2));
+        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(2));
         assertThat(lastLagMs).isLessThan(500);
 
         region.connected = false;

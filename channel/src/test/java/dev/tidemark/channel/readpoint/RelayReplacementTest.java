@@ -116,7 +116,7 @@ class RelayReplacementTest {
         region.network.getProcess(restartedRelay).kill();
         region.simulation.runFor(Duration.ofSeconds(1));
         restartRelay(restartedRelay, disks.get(restartedRelay), Settings.DEFAULTS);
-        region.simulation.runFor(Duration.ofSeconds(3));
+        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT.plusSeconds(3));
 
         assertThat(countReads(Duration.ofSeconds(1))).isPositive();
         assertThat(region.getVotingSet().joiningRelay()).isNull();
@@ -187,7 +187,8 @@ class RelayReplacementTest {
         SimulatedDisk firstDisk = disks.get("relay-2");
         SimulatedDisk firstWitness = region.witnessDisks.put("relay-2", new SimulatedDisk());
         restartRelay("relay-2", firstDisk.copyAfterPowerLoss(region.simulation.getRandom()), Settings.DEFAULTS);
-        region.simulation.runFor(Duration.ofSeconds(1));
+        region.simulation.runFor(
+                peerMissedTheMove ? RegisterWitness.EXPIRY_WAIT.plusSeconds(1) : Duration.ofSeconds(1));
         region.network.getProcess("relay-3").kill();
         assertThat(countReads(Duration.ofSeconds(3))).isPositive();
         region.network.getProcess("relay-1").kill();
@@ -205,7 +206,55 @@ class RelayReplacementTest {
         }
         region.connected = true;
         INDEX_NODES.forEach(region::startIndexNode);
-        assertThat(countReads(Duration.ofSeconds(3))).isPositive();
+        assertThat(countReads(RegisterWitness.EXPIRY_WAIT.minusSeconds(3))).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    /** No process of the second majority knows of the move, and home is unreachable. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 28, 31, 33})
+    void neverDecreasesAfterAMoveThatTheOnlyLivePeerMissed(int secondsOnSecondMachine) {
+        hasWitnesses = true;
+        startRegion(3);
+        region.network.getProcess("relay-3").pause();
+        splitNetwork(Set.of("relay-3"));
+        SimulatedDisk firstDisk = disks.get("relay-2");
+        SimulatedDisk firstWitness = region.witnessDisks.put("relay-2", new SimulatedDisk());
+        restartRelay("relay-2", new SimulatedDisk(), Settings.DEFAULTS);
+        region.simulation.runFor(Duration.ofSeconds(secondsOnSecondMachine));
+
+        region.connected = false;
+        region.network.getProcess("relay-1").kill();
+        INDEX_NODES.forEach(node -> region.network.getProcess(node).kill());
+        region.witnessDisks.put("relay-2", firstWitness);
+        restartRelay("relay-2", firstDisk, Settings.DEFAULTS);
+        splitNetwork(Set.of());
+        region.network.getProcess("relay-3").resume();
+        region.simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(violations).isEmpty();
+    }
+
+    /** As during a backfill, the replicas do not reach the position that home reports. */
+    @Test
+    void resumesAtTheOldPointFromTwoWitnessesWhileHomeIsAhead() {
+        hasWitnesses = true;
+        startRegion(3);
+        region.stalledIndexNodes.addAll(INDEX_NODES);
+        region.simulation.runFor(RegisterWitness.LIFETIME.multipliedBy(2));
+        RELAYS.forEach(relay -> region.network.getProcess(relay).kill());
+        region.simulation.runFor(RegisterWitness.LIFETIME.minusSeconds(2));
+
+        restartRelay("relay-2", disks.get("relay-2"), Settings.DEFAULTS);
+        // The first relay has taken home's position as its floor when the second starts.
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            restartRelay("relay-3", disks.get("relay-3"), Settings.DEFAULTS);
+            region.network.getProcess("relay-3").kill();
+            region.simulation.runFor(RegisterWitness.LIFETIME.dividedBy(2));
+        }
+        restartRelay("relay-3", disks.get("relay-3"), Settings.DEFAULTS);
+
+        assertThat(countReads(Duration.ofSeconds(4))).isPositive();
         assertThat(violations).isEmpty();
     }
 

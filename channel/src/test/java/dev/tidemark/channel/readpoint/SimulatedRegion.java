@@ -147,7 +147,7 @@ final class SimulatedRegion {
         ReadPointService service = ReadPointService.start(
                 context,
                 disk,
-                witnessDisks.get(name),
+                new WitnessStorage(witnessDisks.get(name), simulation::getNanoTime),
                 task -> context.loop()
                         .schedule(Duration.ofMillis(context.random().nextInt(8)), task),
                 createHomeClient(context),

@@ -58,12 +58,12 @@ final class DiskFaults {
         }
     }
 
-    /** Kills the process and restores its backup, if the limit allows it. A relay that has a witness again since a power loss returns to its earlier machine instead, whose witness matches the old disk. */
+    /** Kills the process and restores its backup, if the limit allows it. After a power loss, a relay returns to its earlier machine instead, whose witness matches the old disk. */
     void restoreBackup(SimulatedNode node) {
         NodeDisks backup = backups.get(node.getSpec().name());
         if (backup != null && tryLoseRegister(node, RegisterLoss.OLD)) {
             Machine earlierMachine = earlierMachines.remove(node.getSpec().name());
-            if (earlierMachine != null && !node.getWitnessDisk().listFiles().isEmpty()) {
+            if (earlierMachine != null) {
                 backup = earlierMachine.disks();
                 node.setWitnessDisk(earlierMachine.witnessDisk());
             }

@@ -2,6 +2,7 @@ package dev.tidemark.rig.simulation;
 
 import dev.tidemark.channel.readpoint.ReadPointService;
 import dev.tidemark.channel.readpoint.RelayObserver;
+import dev.tidemark.channel.readpoint.WitnessStorage;
 import dev.tidemark.channel.relay.QueuedRelayObserver;
 import dev.tidemark.channel.relay.RelayRole;
 import dev.tidemark.channel.uplink.LinkStatus;
@@ -137,7 +138,13 @@ final class SimulatedNode {
                 (home, link) -> new CheckedObserver(
                         spec,
                         new QueuedRelayObserver(
-                                ReadPointService.start(context, disks.register, witnessDisk, diskExecutor, home, link),
+                                ReadPointService.start(
+                                        context,
+                                        disks.register,
+                                        new WitnessStorage(witnessDisk, cluster.getSimulation()::getNanoTime),
+                                        diskExecutor,
+                                        home,
+                                        link),
                                 context.loop()),
                         cluster.getCheckers()));
     }

@@ -1,0 +1,13 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.core.runtime.Disk;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the processes of one boot of a machine share.
+ *
+ * @param disk the witness directory, or null if there is none
+ * @param nanoClock monotonic, and comparable between those processes, as {@link System#nanoTime} is on Linux
+ */
+public record WitnessStorage(@Nullable Disk disk, LongSupplier nanoClock) {}
