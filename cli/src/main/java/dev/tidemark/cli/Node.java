@@ -6,6 +6,7 @@ import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.ThreadEventLoop;
@@ -60,6 +61,7 @@ final class Node implements AutoCloseable {
 
         Disk disk = new FileDisk(dataDirectory);
         Membership membership = TopologyGossip.loadMembership(disk, config.topology(), spec.name());
+        membership.setCatalogListener(Schema::retainSchemas);
         NettyTransport transport = NettyTransport.start(
                 new NettyTransport.Identity(config.clusterId(), spec), membership, config.settings(), metrics);
         resources.push(transport);

@@ -46,6 +46,7 @@ public final class HomeRole implements AutoCloseable {
     private final CompletableFuture<ReplicatedLog> log = new CompletableFuture<>();
     private final ThreadEventLoop sequencerLoop;
     private final ExecutorService workers;
+    private final ExecutorService deferredCheckWorkers;
     private final HomeChannel channel;
     private final DocumentStore store;
     private final StoreScrubber scrubber;
@@ -57,15 +58,8 @@ public final class HomeRole implements AutoCloseable {
     private HomeRole(RoleContext context, Path directory) {
         this.context = context;
         sequencerLoop = new ThreadEventLoop("home-sequencer", context.settings().get(CoreSettings.TIMER_SCALE));
-        // The sequencer bounds the queue, by its slices and its uncommitted batches.
-        workers = new ThreadPoolExecutor(
-                workerCount,
-                workerCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("home-worker-", 0).daemon().factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
+        workers = createWorkers("home-worker-");
+        deferredCheckWorkers = createWorkers("home-deferred-check-");
         channel = HomeChannel.open(context, directory.resolve("channel"));
         store = new DocumentStore(
                 directory.resolve(STORE_DIRECTORY),
@@ -104,6 +98,18 @@ public final class HomeRole implements AutoCloseable {
         role.log.complete(RaftReplicatedLog.start(context, directory.resolve(RAFT_DIRECTORY), role.stateMachine));
         var _ = LeaderWarmUp.startWarmUp(context.getTopology());
         return role;
+    }
+
+    /** The sequencer bounds the queue, by its requests, its slices and its uncommitted batches. */
+    private ExecutorService createWorkers(String namePrefix) {
+        return new ThreadPoolExecutor(
+                workerCount,
+                workerCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
     }
 
     private static long computeStoreMemory(RoleContext context) {
@@ -146,6 +152,7 @@ public final class HomeRole implements AutoCloseable {
         backfillService.close();
         verifyService.close();
         workers.shutdown();
+        deferredCheckWorkers.shutdown();
         sequencerLoop.execute(sequencerLoop::close);
         stateMachine.close();
         store.close();
@@ -167,7 +174,8 @@ public final class HomeRole implements AutoCloseable {
                             workerCount,
                             stateMachine.getProposedRecords(),
                             stateMachine.getReceipts(),
-                            context.metrics()),
+                            context.metrics(),
+                            deferredCheckWorkers),
                     applied);
         }
 

@@ -1,7 +1,9 @@
 package dev.tidemark.channel.stream;
 
 import dev.tidemark.channel.ShardFilter;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.LogRecord;
@@ -16,6 +18,9 @@ record DecodedBatch(Batch batch, List<LogRecord> records, long[] hashes, long he
 
     static DecodedBatch decodeBatch(Batch batch) {
         List<LogRecord> records = batch.decodeRecords();
+        if (batch.hasCatalog()) {
+            records = records.stream().map(DecodedBatch::removeIndexes).toList();
+        }
         long[] hashes = new long[records.size()];
         long heapBytes = batch.payload().length;
         for (int i = 0; i < hashes.length; i++) {
@@ -24,6 +29,11 @@ record DecodedBatch(Batch batch, List<LogRecord> records, long[] hashes, long he
             heapBytes += estimateBytes(record);
         }
         return new DecodedBatch(batch, records, hashes, heapBytes);
+    }
+
+    /** A shard needs only the history of a catalog, and the index definitions can have megabytes. */
+    private static LogRecord removeIndexes(LogRecord record) {
+        return record instanceof CatalogRecord(Catalog catalog) ? new CatalogRecord(catalog.withoutIndexes()) : record;
     }
 
     static long estimateBytes(LogRecord record) {

@@ -95,7 +95,11 @@ public final class Publisher implements AutoCloseable {
         endpoint.onMessage(Credit.class, loop, this::handleCredit);
         endpoint.onMessage(Unsubscribe.class, loop, (_, message) -> subscriptions.remove(message.subscriptionId()));
         endpoint.onMessage(SourceQuery.class, loop, this::handleQuery);
-        endpoint.onRequest(StartPointRequest.class, loop, (_, request) -> findStartPoint(request));
+        endpoint.onRequest(
+                StartPointRequest.class,
+                loop,
+                (sender, request) -> findStartPoint(request)
+                        .thenApply(start -> sender.role() == Role.INDEX ? removeIndexes(start) : start));
     }
 
     /** Appends {@code batch} to the log, and forwards it without waiting for the disk. */
@@ -195,6 +199,14 @@ public final class Publisher implements AutoCloseable {
         }
         return CompletableFuture.failedFuture(
                 ApiException.unavailable("the log has no tick after seqNo " + request.afterSeqNo()));
+    }
+
+    /** An index node asks once for each shard, which needs only the history of the catalog. */
+    private static StartPoint removeIndexes(StartPoint start) {
+        Checkpoint checkpoint = start.checkpoint();
+        return new StartPoint(
+                start.afterSeqNo(),
+                new Checkpoint(checkpoint.tick(), checkpoint.catalog().withoutIndexes()));
     }
 
     private void serveSubscriptions() {

@@ -21,6 +21,10 @@ public record Catalog(long seqNo, History history, Topology topology, List<Index
         return new Catalog(0, History.EMPTY, topology, List.of(), Settings.DEFAULTS);
     }
 
+    public Catalog withoutIndexes() {
+        return new Catalog(seqNo, history, topology, List.of(), settings);
+    }
+
     /** Returns the index that has {@code name} as its name or as an alias. */
     public Optional<IndexMetadata> findIndex(String name) {
         return indexes.stream()

@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.config.Topology;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The newest topology that a node has seen: its configuration's, until it learns that of a catalog. Thread-safe. */
@@ -10,6 +11,8 @@ public final class Membership {
 
     private final Predicate<Topology> acceptable;
     private volatile Snapshot snapshot;
+    private Consumer<Catalog> catalogListener = _ -> {};
+    private long observedSeqNo;
 
     public Membership(Topology configuredTopology) {
         this(configuredTopology, _ -> true);
@@ -36,9 +39,18 @@ public final class Membership {
         return snapshot;
     }
 
+    /** Passes each newer catalog that a local role uses to {@code listener}, which must not block. */
+    public synchronized void setCatalogListener(Consumer<Catalog> listener) {
+        catalogListener = listener;
+    }
+
     /** Takes a catalog that a local role uses. One of another history, as after a restore, replaces a newer snapshot. */
     public synchronized void observeCatalog(Catalog catalog) {
         Snapshot observed = new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology());
+        if (observed.seqNo() > observedSeqNo || conflictsWith(observed)) {
+            observedSeqNo = observed.seqNo();
+            catalogListener.accept(catalog);
+        }
         if ((observed.seqNo() > snapshot.seqNo() || conflictsWith(observed)) && acceptable.test(observed.topology())) {
             snapshot = observed;
         }

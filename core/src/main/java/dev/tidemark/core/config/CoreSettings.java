@@ -21,7 +21,7 @@ public final class CoreSettings {
     public static final Setting<Integer> DEFAULT_REPLICA_COUNT = Setting.ofInt("index.number_of_replicas", 1, 0);
     public static final Setting<Long> MAX_DOCUMENT_BYTES = Setting.ofBytes("limits.max_document_bytes", "1mb");
     public static final Setting<Long> MAX_REQUEST_BYTES = Setting.ofBytes("limits.max_request_bytes", "100mb");
-    public static final Setting<Integer> MAX_ID_BYTES = Setting.ofInt("limits.max_id_bytes", 512, 1);
+    public static final Setting<Integer> MAX_ID_BYTES = Setting.ofInt("limits.max_id_bytes", 512, 1, 65_536);
     public static final Setting<Integer> MAX_RESULT_WINDOW = Setting.ofInt("limits.max_result_window", 10_000, 1);
     public static final Setting<Integer> MAX_CLAUSE_COUNT = Setting.ofInt("limits.max_clause_count", 1_024, 1);
     public static final Setting<Integer> MAX_NESTING_DEPTH = Setting.ofInt("limits.max_nesting_depth", 50, 1);

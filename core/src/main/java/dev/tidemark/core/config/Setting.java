@@ -18,9 +18,16 @@ public record Setting<T>(String key, String defaultValue, Function<String, T> pa
     }
 
     public static Setting<Integer> ofInt(String key, int defaultValue, int minimum) {
+        return ofInt(key, defaultValue, minimum, Integer.MAX_VALUE);
+    }
+
+    public static Setting<Integer> ofInt(String key, int defaultValue, int minimum, int maximum) {
         return new Setting<>(key, Integer.toString(defaultValue), text -> {
             if (!text.matches("\\d{1,9}") || Integer.parseInt(text) < minimum) {
                 throw new IllegalArgumentException("expected an integer >= " + minimum + ", got [" + text + "]");
+            }
+            if (Integer.parseInt(text) > maximum) {
+                throw new IllegalArgumentException("expected an integer <= " + maximum + ", got [" + text + "]");
             }
             return Integer.parseInt(text);
         });

@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.core.KeywordTokenizer;
 
 /** A custom analyzer or normalizer: character filters, a tokenizer and token filters. */
 final class AnalysisChain extends Analyzer {
@@ -15,8 +16,9 @@ final class AnalysisChain extends Analyzer {
      *
      * @param maxExpansion the most characters or tokens that it emits for one
      * @param overlapsTokens it emits tokens of several lengths at each position, so its graph has exponentially many paths
+     * @param weight its work relative to that of {@code lowercase}. A character filter charges the {@link AnalysisBudget} itself.
      */
-    record Filter<T>(UnaryOperator<T> operator, double maxExpansion, boolean overlapsTokens) {
+    record Filter<T>(UnaryOperator<T> operator, double maxExpansion, boolean overlapsTokens, int weight) {
         /** The expansion of a filter whose output can be invalid for a text of any length, so that every text is checked. */
         static final double UNPREDICTABLE = Double.POSITIVE_INFINITY;
 
@@ -27,7 +29,18 @@ final class AnalysisChain extends Analyzer {
         Filter(UnaryOperator<T> operator, double maxExpansion) {
             this(operator, maxExpansion, false);
         }
+
+        Filter(UnaryOperator<T> operator, double maxExpansion, boolean overlapsTokens) {
+            this(operator, maxExpansion, overlapsTokens, 1);
+        }
+
+        Filter<T> withWeight(int newWeight) {
+            return new Filter<>(operator, maxExpansion, overlapsTokens, newWeight);
+        }
     }
+
+    /** The work on a token is quadratic in its length, which only the {@code keyword} tokenizer does not limit. */
+    private static final int KEYWORD_STEPS_PER_CHARACTER = 256;
 
     private final List<Filter<Reader>> characterFilters;
     private final Supplier<Tokenizer> tokenizerFactory;
@@ -59,6 +72,22 @@ final class AnalysisChain extends Analyzer {
                 : 1;
     }
 
+    /** Returns about the most {@link AnalysisBudget} steps that {@code analyzer} takes for one character. */
+    static double getStepsPerCharacter(Analyzer analyzer) {
+        if (!(analyzer instanceof AnalysisChain chain)) {
+            return MeteredTokenFilter.STEPS_PER_TOKEN;
+        }
+        int tokenSteps = chain.tokenizerFactory.get() instanceof KeywordTokenizer
+                ? KEYWORD_STEPS_PER_CHARACTER
+                : MeteredTokenFilter.STEPS_PER_TOKEN;
+        return getCharacterExpansion(chain) * sumWeights(chain.characterFilters)
+                + getTokenExpansion(chain) * sumWeights(chain.tokenFilters) * tokenSteps;
+    }
+
+    private static double sumWeights(List<? extends Filter<?>> filters) {
+        return Math.max(1, filters.stream().mapToDouble(Filter::weight).sum());
+    }
+
     boolean overlapsTokens() {
         return tokenFilters.stream().anyMatch(Filter::overlapsTokens);
     }
@@ -83,9 +112,15 @@ final class AnalysisChain extends Analyzer {
     }
 
     private static TokenStream applyFilters(List<Filter<TokenStream>> filters, TokenStream input) {
-        TokenStream output = input;
+        MeteredTokenFilter meter = new MeteredTokenFilter(input, null);
+        TokenStream output = meter;
         for (Filter<TokenStream> filter : filters) {
+            meter.addWeight(filter.weight());
             output = filter.operator().apply(output);
+            if (filter.maxExpansion() > 1) {
+                meter = new MeteredTokenFilter(output, meter);
+                output = meter;
+            }
         }
         return output;
     }

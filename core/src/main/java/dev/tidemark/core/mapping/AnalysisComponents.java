@@ -3,6 +3,7 @@ package dev.tidemark.core.mapping;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.AnalysisChain.Filter;
 import java.io.Reader;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntPredicate;
@@ -36,6 +37,12 @@ import org.apache.lucene.analysis.th.ThaiTokenizer;
 /** Creates the parts of a custom analyzer from their definitions. */
 final class AnalysisComponents {
     private static final int MAX_TOKEN_LENGTH = 255;
+
+    /** Its work can be quadratic, so a text of this length can exhaust the budget. */
+    private static final int HTML_STRIP_WEIGHT = (int) Math.sqrt(AnalysisBudget.MAX_STEP_COUNT);
+
+    /** The filter keeps every term, so this bounds its memory. */
+    private static final int UNIQUE_WEIGHT = 12;
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\(u\\p{XDigit}{4}|[\\\\ntr])");
 
@@ -94,8 +101,9 @@ final class AnalysisComponents {
                                 category.matcher(Character.toString(character)).matches();
                     }
                     case "custom" -> {
-                        String characters = definition.getString("custom_token_chars");
-                        yield character -> characters.indexOf(character) >= 0;
+                        BitSet characters = new BitSet();
+                        definition.getString("custom_token_chars").codePoints().forEach(characters::set);
+                        yield characters::get;
                     }
                     default -> throw definition.createError("has the unknown [token_chars] class [" + name + "]");
                 })
@@ -131,7 +139,10 @@ final class AnalysisComponents {
 
     static Filter<Reader> createCharacterFilter(JsonObjectReader definition) {
         return switch (definition.getChoice("type", "html_strip", "mapping", "pattern_replace")) {
-            case "html_strip" -> new Filter<>(HTMLStripCharFilter::new);
+            case "html_strip" ->
+                new Filter<Reader>(input -> new HTMLStripCharFilter(new CheckedCharFilter(
+                                input, text -> AnalysisBudget.getCurrent().chargeSteps(HtmlScanCost.countSteps(text)))))
+                        .withWeight(HTML_STRIP_WEIGHT);
             case "mapping" -> createMappingFilter(definition);
             default -> new BoundedPattern(definition).createCharacterFilter();
         };
@@ -149,6 +160,7 @@ final class AnalysisComponents {
     private static Filter<Reader> createMappingFilter(JsonObjectReader definition) {
         NormalizeCharMap.Builder builder = new NormalizeCharMap.Builder();
         double maxExpansion = 1;
+        int maxKeyLength = 1;
         for (String rule : definition.listStrings("mappings")) {
             List<String> sides = Stream.of(rule.split("=>", -1))
                     .map(side -> decodeEscapes(side.trim()))
@@ -162,11 +174,22 @@ final class AnalysisComponents {
                                 + CountingCharFilter.MAX_EXPANSION + " times as long as a");
             }
             builder.add(sides.get(0), sides.get(1));
+            maxKeyLength = Math.max(maxKeyLength, sides.get(0).length());
             maxExpansion = Math.max(
                     maxExpansion, (double) sides.get(1).length() / sides.get(0).length());
         }
         NormalizeCharMap rules = builder.build();
-        return new Filter<>(input -> new MappingCharFilter(rules, input), maxExpansion);
+        // The filter may read the longest key at each position.
+        int weight = maxKeyLength;
+        return new Filter<Reader>(
+                        input -> new MappingCharFilter(
+                                rules,
+                                new CheckedCharFilter(
+                                        input,
+                                        text -> AnalysisBudget.getCurrent()
+                                                .chargeSteps((long) weight * text.length()))),
+                        maxExpansion)
+                .withWeight(weight);
     }
 
     /** Creates a token filter. {@code precedingChain} analyzes the rules of a synonym filter. */
@@ -175,10 +198,9 @@ final class AnalysisComponents {
         String type = definition.getString("type");
         return switch (type) {
             case "unique" ->
-                new Filter<>(
-                        definition.getBoolean("only_on_same_position", false)
-                                ? RemoveDuplicatesTokenFilter::new
-                                : UniqueTokenFilter::new);
+                definition.getBoolean("only_on_same_position", false)
+                        ? new Filter<>(RemoveDuplicatesTokenFilter::new)
+                        : new Filter<TokenStream>(UniqueTokenFilter::new).withWeight(UNIQUE_WEIGHT);
             case "pattern_replace" ->
                 new BoundedPattern(definition).createTokenFilter(definition.getBoolean("all", true));
             case "uppercase" -> new Filter<>(UpperCaseFilter::new);

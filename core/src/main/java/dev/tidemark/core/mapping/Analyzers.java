@@ -53,6 +53,11 @@ public final class Analyzers {
     private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>();
     private final Map<String, Analyzer> normalizers = new HashMap<>();
 
+    /** The analyzers share these, because each can hold a large word list. */
+    private final Map<String, Filter<Reader>> characterFiltersByName = new ConcurrentHashMap<>();
+
+    private final Map<String, Filter<TokenStream>> tokenFiltersByName = new ConcurrentHashMap<>();
+
     /** Validates every definition in {@code analysis}, whether or not a field uses it. */
     Analyzers(JsonNode analysis, int indexingVersion) {
         this.indexingVersion = indexingVersion;
@@ -91,7 +96,9 @@ public final class Analyzers {
         ObjectNode chain = Json.MAPPER.createObjectNode();
         for (String kind : List.of("tokenizer", "filter", "char_filter")) {
             for (JsonNode component : request.listNodes(kind)) {
-                String name = Integer.toString(chain.withArrayProperty(kind).size());
+                String name = component.isString()
+                        ? "_" + component.asString()
+                        : Integer.toString(chain.withArrayProperty(kind).size());
                 chain.withArrayProperty(kind).add(name);
                 definitions
                         .withObjectProperty(kind)
@@ -103,7 +110,8 @@ public final class Analyzers {
         }
         definitions
                 .putObject("analyzer")
-                .set("default", chain.put("tokenizer", chain.has("tokenizer") ? "0" : "keyword"));
+                .set("default", chain.put("tokenizer", chain.at("/tokenizer/0").asString("keyword")));
+        DefinitionLimits.checkAnalysis(definitions);
         return new Analyzers(definitions, Layout.CURRENT_INDEXING_VERSION).getAnalyzer("default");
     }
 
@@ -241,7 +249,8 @@ public final class Analyzers {
             List<String> filterNames,
             boolean isNormalizer) {
         List<Filter<Reader>> characterFilters = characterFilterNames.stream()
-                .map(name -> createComponent("char_filter", name, AnalysisComponents::createCharacterFilter))
+                .map(name -> characterFiltersByName.computeIfAbsent(
+                        name, _ -> createComponent("char_filter", name, AnalysisComponents::createCharacterFilter)))
                 .toList();
         List<Filter<TokenStream>> filters = new ArrayList<>();
         List<Filter<TokenStream>> normalizingFilters = new ArrayList<>();
@@ -249,11 +258,16 @@ public final class Analyzers {
         for (String name : filterNames) {
             try (Analyzer precedingChain =
                     new AnalysisChain(characterFilters, tokenizer.factory(), filters, List.of())) {
-                filters.add(createComponent(
+                Function<String, Filter<TokenStream>> factory = _ -> createComponent(
                         "filter",
                         name,
-                        definition -> AnalysisComponents.createTokenFilter(definition, precedingChain, synonyms)));
-                String type = getDefinition("filter", name).path("type").asString();
+                        definition -> AnalysisComponents.createTokenFilter(definition, precedingChain, synonyms));
+                // The rules of a synonym filter depend on the filters before it.
+                filters.add(
+                        analysis.path("filter").path(name).has("synonyms")
+                                ? factory.apply(name)
+                                : tokenFiltersByName.computeIfAbsent(name, factory));
+                String type = analysis.path("filter").path(name).path("type").asString(name);
                 // As in OpenSearch, an analyzer does not apply pattern_replace to a prefix or a fuzzy term.
                 if (isNormalizingFilter(type) && (isNormalizer || !type.equals("pattern_replace"))) {
                     // With preserve_original, folding would yield two tokens.

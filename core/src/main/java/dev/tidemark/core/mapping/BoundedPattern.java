@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.lucene.analysis.CharFilter;
+import java.util.regex.PatternSyntaxException;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.pattern.PatternReplaceCharFilter;
@@ -47,7 +47,16 @@ final class BoundedPattern {
             "",
             0);
 
+    /** Splits a pattern into quotations, escapes, the openings of character classes, and single characters. */
+    private static final Pattern LEXEME =
+            Pattern.compile("(?s)\\\\Q.*?(?:\\\\E|\\z)|\\\\N\\{[^}]*}|\\\\c?.|\\[\\^?]?|.");
+
+    /** The elements that can match without reading a character. */
+    private static final Pattern ZERO_WIDTH_LEXEME = Pattern.compile("[(^$]|\\\\[AGZzBbk1-9]");
+
     private final Pattern pattern;
+    private final Pattern meteredPattern;
+    private final int stepWeight;
     private final String replacement;
     private final long referenceCount;
     private final int maxMatchLength;
@@ -68,6 +77,8 @@ final class BoundedPattern {
             mask |= flag;
         }
         pattern = Pattern.compile(regex, mask);
+        meteredPattern = (mask & Pattern.LITERAL) != 0 ? pattern : addProbes(pattern, mask);
+        stepWeight = 1 + regex.length() / 32;
         checkReplacement();
         referenceCount =
                 replacement.chars().filter(character -> character == '$').count();
@@ -76,9 +87,43 @@ final class BoundedPattern {
                 : Integer.MAX_VALUE;
     }
 
+    /**
+     * Puts an empty lookahead before each element that may read nothing. It changes no match, but asks for the length of the text,
+     * so {@link CountedText} sees the backtracking that reads no character.
+     */
+    private static Pattern addProbes(Pattern original, int flags) {
+        StringBuilder probed = new StringBuilder();
+        int classDepth = 0;
+        for (Matcher lexemes = LEXEME.matcher(original.pattern()); lexemes.find(); ) {
+            String lexeme = lexemes.group();
+            if (lexeme.startsWith("[")) {
+                classDepth++;
+            } else if (classDepth > 0) {
+                classDepth -= lexeme.equals("]") ? 1 : 0;
+            } else if (ZERO_WIDTH_LEXEME.matcher(lexeme).matches()) {
+                probed.append("(?=)");
+            }
+            probed.append(lexeme);
+        }
+        try {
+            return Pattern.compile(probed.toString(), flags);
+        } catch (PatternSyntaxException _) {
+            // A stored pattern may have the syntax that DefinitionLimits refuses.
+            return original;
+        }
+    }
+
     Filter<Reader> createCharacterFilter() {
         return new Filter<>(
-                input -> new PatternReplaceCharFilter(pattern, replacement, new CheckedReader(input)),
+                input -> new PatternReplaceCharFilter(
+                        pattern,
+                        replacement,
+                        new CheckedCharFilter(
+                                input,
+                                text -> checkText(
+                                        text,
+                                        (long) CountingCharFilter.MAX_EXPANSION * text.length(),
+                                        AnalysisBudget.getCurrent()))),
                 Filter.UNPREDICTABLE);
     }
 
@@ -89,9 +134,10 @@ final class BoundedPattern {
     }
 
     /** Throws status 400 if replacing in {@code text} would exceed a limit. */
-    private void checkText(CharSequence text, long maxOutputLength) {
-        CountedText counted = new CountedText(text);
-        Matcher matcher = pattern.matcher(counted).useTransparentBounds(true).useAnchoringBounds(false);
+    private void checkText(CharSequence text, long maxOutputLength, AnalysisBudget budget) {
+        CountedText counted = new CountedText(text, budget);
+        Matcher matcher =
+                meteredPattern.matcher(counted).useTransparentBounds(true).useAnchoringBounds(false);
         long outputLength = text.length();
         while (counted.matchStart <= text.length()) {
             int matchLength = 0;
@@ -128,16 +174,19 @@ final class BoundedPattern {
 
     private final class CountedText implements CharSequence {
         private final CharSequence text;
+        private final AnalysisBudget budget;
         private long remainingStepCount;
         private int matchStart;
 
-        CountedText(CharSequence text) {
+        CountedText(CharSequence text, AnalysisBudget budget) {
+            this.budget = budget;
             this.text = text;
             remainingStepCount = STEPS_PER_CHARACTER * (text.length() + 1L);
         }
 
         @Override
         public char charAt(int index) {
+            budget.chargeSteps(stepWeight);
             if (--remainingStepCount < 0) {
                 throw createLimitError("needs more than " + STEPS_PER_CHARACTER + " steps per character");
             }
@@ -149,6 +198,7 @@ final class BoundedPattern {
 
         @Override
         public int length() {
+            budget.chargeSteps(stepWeight);
             return text.length();
         }
 
@@ -163,36 +213,18 @@ final class BoundedPattern {
         }
     }
 
-    /** Lucene's filter reads its whole input before it matches, so the check at the end precedes that. */
-    private final class CheckedReader extends CharFilter {
-        private final StringBuilder text = new StringBuilder();
-
-        CheckedReader(Reader reader) {
-            super(reader);
-        }
-
-        @Override
-        public int read(char[] buffer, int offset, int length) throws IOException {
-            int readCount = input.read(buffer, offset, length);
-            if (readCount < 0) {
-                checkText(text, (long) CountingCharFilter.MAX_EXPANSION * text.length());
-            } else {
-                text.append(buffer, offset, readCount);
-            }
-            return readCount;
-        }
-
-        @Override
-        protected int correct(int currentOffset) {
-            return currentOffset;
-        }
-    }
-
     private final class CheckedTokens extends TokenFilter {
         private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+        private AnalysisBudget budget = AnalysisBudget.getCurrent();
 
         CheckedTokens(TokenStream tokens) {
             super(tokens);
+        }
+
+        @Override
+        public void reset() throws IOException {
+            budget = AnalysisBudget.getCurrent();
+            super.reset();
         }
 
         @Override
@@ -200,7 +232,7 @@ final class BoundedPattern {
             if (!input.incrementToken()) {
                 return false;
             }
-            checkText(term, IndexWriter.MAX_TERM_LENGTH);
+            checkText(term, IndexWriter.MAX_TERM_LENGTH, budget);
             return true;
         }
     }

@@ -23,7 +23,9 @@ final class CountingCharFilter extends CharFilter {
     public int read(char[] buffer, int offset, int length) throws IOException {
         int readCount = input.read(buffer, offset, length);
         characterCount += Math.max(0, readCount);
-        if (original != null && characterCount > MAX_EXPANSION * original.characterCount) {
+        if (original != null
+                && characterCount > MAX_EXPANSION * original.characterCount
+                && characterCount > AnalysisBudget.getCurrent().getExemptCharacterCount()) {
             throw ApiException.illegalArgument(
                     "the analyzer's [char_filter] list makes a text more than " + MAX_EXPANSION + " times as long");
         }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A date {@code format}: alternatives separated by {@code ||}, of which the first also prints. Thread-safe. */
 public final class DateFormat {
+    private static final int STEPS_PER_ALTERNATIVE = 200;
     static final String DEFAULT_NAME = "strict_date_optional_time||epoch_millis";
     public static final DateFormat DEFAULT = parseFormat(DEFAULT_NAME);
 
@@ -73,6 +74,11 @@ public final class DateFormat {
         }
         checkPatterns();
         throw new IllegalArgumentException("failed to parse date [" + text + "] with format [" + format + "]");
+    }
+
+    /** Returns the most {@link AnalysisBudget} steps of parsing one value. */
+    int countParseSteps() {
+        return STEPS_PER_ALTERNATIVE * alternatives.size();
     }
 
     boolean acceptsText(String text) {

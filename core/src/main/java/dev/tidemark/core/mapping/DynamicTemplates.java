@@ -3,10 +3,14 @@ package dev.tidemark.core.mapping;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.Wildcards;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 
@@ -22,11 +26,24 @@ final class DynamicTemplates {
     private final List<Template> templates = new ArrayList<>();
     private final boolean detectsDates;
 
-    private record Template(
-            Predicate<String> nameFilter,
-            Predicate<String> pathFilter,
-            String valueType,
-            List<FieldMapping> copyTargets) {}
+    private record Filter(String include, @Nullable String exclude) {
+        boolean matchesText(String text) {
+            return Wildcards.matchesWildcard(include, text)
+                    && (exclude == null || !Wildcards.matchesWildcard(exclude, text));
+        }
+    }
+
+    private record Condition(Filter nameFilter, Filter pathFilter, String valueType) {
+        boolean matchesType(String type) {
+            return valueType.equals("*") || type.equals("*") || valueType.equals(type);
+        }
+    }
+
+    private record Template(Condition condition, List<FieldMapping> copyTargets) {
+        Set<String> collectTargetNames() {
+            return copyTargets.stream().map(FieldMapping::getName).collect(Collectors.toCollection(HashSet::new));
+        }
+    }
 
     DynamicTemplates(JsonObjectReader mappings, Function<String, List<FieldMapping>> targetResolver) {
         detectsDates = mappings.getBoolean("date_detection", true);
@@ -35,10 +52,18 @@ final class DynamicTemplates {
                     .getOnlyUnreadKey("template name");
             JsonObjectReader reader = new JsonObjectReader(element.get(name), name, MappingParser.ERROR_TYPE);
             templates.add(new Template(
-                    parseFilter(reader, "match", "unmatch"),
-                    parseFilter(reader, "path_match", "path_unmatch"),
-                    reader.getChoice(
-                            "match_mapping_type", "*", "string", "long", "double", "boolean", "date", "binary"),
+                    new Condition(
+                            parseFilter(reader, "match", "unmatch"),
+                            parseFilter(reader, "path_match", "path_unmatch"),
+                            reader.getChoice(
+                                    "match_mapping_type",
+                                    "*",
+                                    "string",
+                                    "long",
+                                    "double",
+                                    "boolean",
+                                    "date",
+                                    "binary")),
                     new JsonObjectReader(reader.getNode("mapping"), name + ".mapping", MappingParser.ERROR_TYPE)
                             .listStrings("copy_to").stream()
                                     .map(targetResolver)
@@ -49,11 +74,66 @@ final class DynamicTemplates {
         }
     }
 
-    private static Predicate<String> parseFilter(JsonObjectReader template, String includeKey, String excludeKey) {
-        String include = template.getString(includeKey, "*");
-        String exclude = template.findString(excludeKey);
-        return text -> Wildcards.matchesWildcard(include, text)
-                && (exclude == null || !Wildcards.matchesWildcard(exclude, text));
+    private static Filter parseFilter(JsonObjectReader template, String includeKey, String excludeKey) {
+        return new Filter(template.getString(includeKey, "*"), template.findString(excludeKey));
+    }
+
+    /** Returns the most {@link AnalysisBudget} steps of {@link #listCopyTargets} for a path of {@code pathLength} characters. */
+    int countSteps(int pathLength) {
+        return DETECTED_DATES.countParseSteps() + templates.size() * pathLength;
+    }
+
+    /** Returns the fields that receive the values of the unmapped field {@code path}, of any type. */
+    List<FieldMapping> listPossibleTargets(String path) {
+        return Stream.of("string", "long", "double", "boolean", "date")
+                .flatMap(type -> listCopyTargets(path, type).stream())
+                .toList();
+    }
+
+    /** Returns the fields that may receive the values of an unmapped field whose path begins with {@code prefix}. */
+    List<FieldMapping> listPossibleTargetsBelow(String prefix) {
+        return templates.stream()
+                .filter(template -> {
+                    String[] parts = template.condition().pathFilter().include().split("\\*", 2);
+                    return parts[0].startsWith(prefix) || (parts.length == 2 && prefix.startsWith(parts[0]));
+                })
+                .flatMap(template -> template.copyTargets().stream())
+                .toList();
+    }
+
+    /** Returns the names of the targets that may miss a value under the templates {@code next}. The first matching template wins. */
+    Set<String> listLostTargets(@Nullable DynamicTemplates next) {
+        List<Template> nextTemplates =
+                next == null || (next.detectsDates != detectsDates && (dependsOnDates() || next.dependsOnDates()))
+                        ? List.of()
+                        : next.templates;
+        Set<String> lostNames = new HashSet<>();
+        Set<Condition> earlierConditions = new HashSet<>();
+        for (Template template : templates) {
+            Condition condition = template.condition();
+            Set<String> keptNames = template.collectTargetNames();
+            boolean found = false;
+            for (int i = 0; i < nextTemplates.size() && !found; i++) {
+                Condition candidate = nextTemplates.get(i).condition();
+                if (!earlierConditions.contains(candidate) && candidate.matchesType(condition.valueType())) {
+                    keptNames.retainAll(nextTemplates.get(i).collectTargetNames());
+                }
+                found = candidate.equals(condition);
+            }
+            for (String name : template.collectTargetNames()) {
+                if (!found || !keptNames.contains(name)) {
+                    lostNames.add(name);
+                }
+            }
+            earlierConditions.add(condition);
+        }
+        return lostNames;
+    }
+
+    private boolean dependsOnDates() {
+        return templates.stream()
+                .anyMatch(template ->
+                        List.of("string", "date").contains(template.condition().valueType()));
     }
 
     /** Returns the targets of each template that has any. */
@@ -66,7 +146,6 @@ final class DynamicTemplates {
 
     /** Returns the fields that receive the scalar {@code text} of the unmapped field {@code path}. */
     List<FieldMapping> listCopyTargets(String path, JsonToken token, String text) {
-        String name = path.substring(path.lastIndexOf('.') + 1);
         String valueType = switch (token) {
             case VALUE_NUMBER_INT -> "long";
             case VALUE_NUMBER_FLOAT -> "double";
@@ -74,10 +153,16 @@ final class DynamicTemplates {
             default ->
                 detectsDates && !YEAR.matcher(text).matches() && DETECTED_DATES.acceptsText(text) ? "date" : "string";
         };
+        return listCopyTargets(path, valueType);
+    }
+
+    private List<FieldMapping> listCopyTargets(String path, String valueType) {
+        String name = path.substring(path.lastIndexOf('.') + 1);
         for (Template template : templates) {
-            if ((template.valueType().equals("*") || template.valueType().equals(valueType))
-                    && template.nameFilter().test(name)
-                    && template.pathFilter().test(path)) {
+            Condition condition = template.condition();
+            if (condition.matchesType(valueType)
+                    && condition.nameFilter().matchesText(name)
+                    && condition.pathFilter().matchesText(path)) {
                 return template.copyTargets();
             }
         }

@@ -69,6 +69,21 @@ public abstract sealed class FieldMapping implements Mapping
         return 1;
     }
 
+    /** Returns the {@link AnalysisBudget} steps for each value, apart from its analysis. */
+    int getStepsPerValue() {
+        return MeteredTokenFilter.STEPS_PER_TOKEN;
+    }
+
+    /** Returns the further steps for a malformed value, most of which an exception takes. */
+    final int getStepsPerMalformedValue() {
+        return 2000 + 8 * getStepsPerValue();
+    }
+
+    /** Returns about the most steps for one byte of JSON. A value has at least two bytes, with its comma. */
+    double getMaxStepsPerByte() {
+        return (getStepsPerValue() + (ignoresMalformed() ? getStepsPerMalformedValue() : 0)) / 2.0;
+    }
+
     public final Query createExistsQuery() {
         return docValues || hasNorms() ? new FieldExistsQuery(name) : new TermQuery(new Term(FIELD_NAMES_FIELD, name));
     }

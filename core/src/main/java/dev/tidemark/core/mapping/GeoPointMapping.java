@@ -44,6 +44,7 @@ public final class GeoPointMapping extends FieldMapping {
                 if (!continuesAfterMalformed) {
                     throw e;
                 }
+                AnalysisBudget.getCurrent().chargeSteps(getStepsPerMalformedValue());
             }
         }
     }

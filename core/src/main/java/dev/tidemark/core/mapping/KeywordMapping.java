@@ -21,6 +21,7 @@ public final class KeywordMapping extends FieldMapping {
     private final int maxLength;
     private final @Nullable String nullValue;
     private final @Nullable Analyzer normalizer;
+    private final double normalizerStepsPerByte;
 
     KeywordMapping(String name, JsonObjectReader parameters, Analyzers analyzers) {
         super(name, parameters, true);
@@ -28,6 +29,7 @@ public final class KeywordMapping extends FieldMapping {
         nullValue = parameters.findString("null_value");
         String normalizerName = parameters.findString("normalizer");
         normalizer = normalizerName == null ? null : analyzers.getNormalizer(normalizerName);
+        normalizerStepsPerByte = normalizer == null ? 0 : AnalysisChain.getStepsPerCharacter(normalizer);
         boolean frequencies =
                 parameters.getChoice("index_options", "docs", "freqs").equals("freqs");
         fieldType.setIndexOptions(frequencies ? IndexOptions.DOCS_AND_FREQS : IndexOptions.DOCS);
@@ -55,6 +57,11 @@ public final class KeywordMapping extends FieldMapping {
     double getMaxTokensPerByte() {
         return (normalizer == null ? 1 : AnalysisChain.getTokenExpansion(normalizer))
                 * (nullValue == null ? 1 : TokenCounter.countTermTokens(nullValue.length()));
+    }
+
+    @Override
+    double getMaxStepsPerByte() {
+        return super.getMaxStepsPerByte() + normalizerStepsPerByte;
     }
 
     @Override

@@ -69,7 +69,8 @@ public final class Layouts {
         if (!UnicodeUtil.validUTF16String(layout.settingsJson() + mappingsJson)) {
             throw ApiException.illegalArgument("the index definition contains an unpaired surrogate");
         }
-        Schema.of(layout);
+        DefinitionLimits.checkDefinition(settings, renderMappings(layout));
+        AnalysisBudget.callLimited("the index definition", () -> Schema.of(layout));
         return layout;
     }
 
@@ -125,6 +126,7 @@ public final class Layouts {
 
     /** Adds the setting to {@code root} in nested form, without the {@code index.} prefix, with string values. */
     private static void expandSetting(String key, JsonNode value, ObjectNode root) {
+        DefinitionLimits.checkPath(key);
         if (value.isObject()) {
             value.properties().forEach(entry -> expandSetting(key + "." + entry.getKey(), entry.getValue(), root));
             return;
@@ -163,11 +165,26 @@ public final class Layouts {
                 settings.remove(key);
             } else if (change.getValue().isObject() && (prefix + key).matches("analysis(\\.[^.]*)?")) {
                 mergeSettings(settings.withObjectProperty(key), change.getValue(), prefix + key + ".");
+            } else if (change.getValue() instanceof ObjectNode parameters) {
+                replaceCompoundSetting(settings, key, parameters);
             } else {
                 settings.set(key, change.getValue());
             }
         }
         sortProperties(settings);
+    }
+
+    /** Replaces {@code sort} or an analysis component. If all {@code parameters} are null, it only removes those. */
+    private static void replaceCompoundSetting(ObjectNode settings, String key, ObjectNode parameters) {
+        ObjectNode replacement = parameters.deepCopy().removeNulls();
+        if (replacement.isEmpty() && !parameters.has("field") && settings.get(key) instanceof ObjectNode existing) {
+            replacement = existing.without(parameters.propertyNames());
+        }
+        if (replacement.isEmpty()) {
+            settings.remove(key);
+        } else {
+            settings.set(key, replacement);
+        }
     }
 
     static void sortProperties(ObjectNode object) {

@@ -4,10 +4,14 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.mapping.ObjectMapping.Dynamic;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -53,8 +57,7 @@ public final class MappingChanges {
                 .setAll(added)
                 .without(changeableKeys);
         if (!path.isEmpty() && !before.equals(after)) {
-            throw ApiException.illegalArgument("field [" + path + "] changes from " + before + " to " + after
-                    + " only by a rebuild: POST /{index}/_rebuild");
+            throw createChangeError("field [" + path + "]", before, after);
         }
         JsonObjectReader reader = new JsonObjectReader(added, "mappings", MappingParser.ERROR_TYPE);
         added.forEachEntry((key, value) -> {
@@ -75,6 +78,15 @@ public final class MappingChanges {
                             .forEach(template -> templatesByName.put(List.copyOf(template.propertyNames()), template));
                     existing.putArray(key).addAll(templatesByName.values());
                 }
+                case "_source" ->
+                    reader.listProperties(key).forEach(parameter -> {
+                        JsonNode known =
+                                existing.withObjectProperty(key).putIfAbsent(parameter.getKey(), parameter.getValue());
+                        if (known != null && !known.equals(parameter.getValue())) {
+                            throw createChangeError(
+                                    "[_source." + parameter.getKey() + "]", known, parameter.getValue());
+                        }
+                    });
                 default -> {
                     if (path.isEmpty() || key.equals("dynamic")) {
                         existing.set(key, value);
@@ -82,6 +94,11 @@ public final class MappingChanges {
                 }
             }
         });
+    }
+
+    private static ApiException createChangeError(String subject, JsonNode before, JsonNode after) {
+        return ApiException.illegalArgument(
+                subject + " changes from " + before + " to " + after + " only by a rebuild: POST /{index}/_rebuild");
     }
 
     /** Returns the definition of a field or multi-field without its own multi-fields, or a missing node. */
@@ -106,27 +123,68 @@ public final class MappingChanges {
             }
             if (!nextField.getTypeName().equals(field.getTypeName())) {
                 changes.put(name, "changes from " + field.getTypeName() + " to " + nextField.getTypeName());
-            } else if (isSearchable(field) && !isSearchable(nextField)) {
+            } else if (isSearchable(previous, field)
+                    && (!isSearchable(next, nextField) || (field.isIndexed() && !nextField.isIndexed()))) {
                 changes.put(name, "is no longer indexed");
             }
-            for (FieldMapping target : field.copyTargets) {
-                if (!nextField.copyTargets.contains(next.findMapping(target.getName()))) {
-                    changes.putIfAbsent(target.getName(), "no longer receives the values of [" + name + "]");
-                }
+        }
+        for (FieldMapping field : previous.getFields()) {
+            // The confirmation of a dropped field covers its copies.
+            if (previous.readsPath(field.getName())
+                    && next.findMapping(field.getName()) instanceof FieldMapping nextField) {
+                addLostCopies(nextField, field.copyTargets, next, changes);
             }
         }
-        for (FieldMapping target :
-                previous.listTemplateTargets().stream().flatMap(List::stream).toList()) {
-            if (next.listTemplateTargets().stream()
-                    .flatMap(List::stream)
-                    .noneMatch(field -> field.getName().equals(target.getName()))) {
-                changes.putIfAbsent(target.getName(), "no longer receives the values of [dynamic_templates]");
-            }
+        DynamicTemplates templates = previous.findCopyingTemplates();
+        if (templates != null) {
+            addLostTemplateCopies(templates, previous, next, changes);
         }
         return changes;
     }
 
-    private static boolean isSearchable(FieldMapping field) {
-        return field.isIndexed() || field.hasDocValues();
+    /** A template stops copying a value if it changes, if the value gets a mapping, or if its object is no longer dynamic. */
+    private static void addLostTemplateCopies(
+            DynamicTemplates templates, Schema previous, Schema next, Map<String, String> changes) {
+        templates
+                .listLostTargets(next.findCopyingTemplates())
+                .forEach(target -> changes.putIfAbsent(target, describeLostCopy("dynamic_templates")));
+        for (FieldMapping field : next.getFields()) {
+            String name = field.getName();
+            String parentPath = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+            if (previous.findDynamic(name) == Dynamic.TRUE && !(next.findMapping(parentPath) instanceof FieldMapping)) {
+                addLostCopies(field, templates.listPossibleTargets(name), next, changes);
+            }
+        }
+        Set<String> prefixes = new TreeSet<>(previous.listObjectPrefixes());
+        prefixes.addAll(next.listObjectPrefixes());
+        for (String prefix : prefixes) {
+            Dynamic dynamic = next.findDynamic(prefix);
+            // Under strict, a document with such a value fails the rebuild.
+            if (previous.findDynamic(prefix) == Dynamic.TRUE && dynamic != Dynamic.TRUE && dynamic != Dynamic.STRICT) {
+                templates
+                        .listPossibleTargetsBelow(prefix)
+                        .forEach(target -> changes.putIfAbsent(
+                                target.getName(), describeLostCopy(prefix + "*") + " from [dynamic_templates]"));
+            }
+        }
+    }
+
+    private static void addLostCopies(
+            FieldMapping nextField, List<FieldMapping> previousTargets, Schema next, Map<String, String> changes) {
+        Set<Mapping> nextTargets =
+                next.readsPath(nextField.getName()) ? new HashSet<>(nextField.copyTargets) : new HashSet<>();
+        for (FieldMapping target : previousTargets) {
+            if (!nextTargets.contains(next.findMapping(target.getName()))) {
+                changes.putIfAbsent(target.getName(), describeLostCopy(nextField.getName()));
+            }
+        }
+    }
+
+    private static String describeLostCopy(String origin) {
+        return "no longer receives the values of [" + origin + "]";
+    }
+
+    private static boolean isSearchable(Schema schema, FieldMapping field) {
+        return (field.isIndexed() || field.hasDocValues()) && schema.readsPath(field.getName());
     }
 }

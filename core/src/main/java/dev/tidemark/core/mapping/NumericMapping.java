@@ -39,6 +39,11 @@ public final class NumericMapping extends FieldMapping {
         return type;
     }
 
+    @Override
+    int getStepsPerValue() {
+        return type == NumericType.DATE ? dateFormat.countParseSteps() : super.getStepsPerValue();
+    }
+
     public DateFormat getDateFormat() {
         return dateFormat;
     }

@@ -1,10 +1,10 @@
 package dev.tidemark.core.mapping;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.mapping.ObjectMapping.Dynamic;
 import dev.tidemark.core.record.DocumentRecord.Put;
@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -27,16 +28,19 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A compiled {@link Layout}. Immutable and thread-safe. Invalid input causes an {@link ApiException} of status 400. */
 public final class Schema {
-    private static final int MAX_CACHED_COUNT = 1024;
+    public static final String STRICT_ERROR_TYPE = "strict_dynamic_mapping_exception";
+
+    /** Indexing version 1 had no limits. These only keep a document that it saved from exhausting the heap. */
+    private static final int VERSION_1_MAX_TOKEN_COUNT = 8 * TokenCounter.MAX_TOKEN_COUNT;
+
+    private static final int VERSION_1_MAX_CHARACTER_COUNT = 16 << 20;
 
     /** Flow control absorbs an error of this factor in the cost, so that parsing a source again is not worthwhile. */
     private static final double MAX_IGNORED_WEIGHT = 2;
 
-    private static final LoadingCache<Layout, Schema> CACHE = Caffeine.newBuilder()
-            .maximumSize(MAX_CACHED_COUNT)
-            .executor(Runnable::run)
-            .build(Schema::new);
+    private static final SchemaCache CACHE = new SchemaCache();
 
+    private final int indexingVersion;
     private final Analyzers analyzers;
     private final RootMapping root;
 
@@ -48,11 +52,12 @@ public final class Schema {
     private final List<SortKey> sortKeys;
     private final boolean compressesSources;
     private final double maxTokensPerByte;
+    private final double maxStepsPerByte;
     private final double maxIndexingWeight;
     private final Analyzer analyzer = new FieldAnalyzer();
 
-    private Schema(Layout layout) {
-        int indexingVersion = layout.indexingVersion();
+    Schema(Layout layout) {
+        indexingVersion = layout.indexingVersion();
         ObjectNode settings = Layouts.parseObject(layout.settingsJson());
         try {
             analyzers = new Analyzers(
@@ -72,6 +77,9 @@ public final class Schema {
             }
         }
         maxTokensPerByte = computeMaxCost(FieldMapping::getMaxTokensPerByte);
+        DynamicTemplates templates = root.copyingTemplates();
+        maxStepsPerByte = computeMaxCost(FieldMapping::getMaxStepsPerByte)
+                + (templates == null ? 0 : templates.countSteps(DefinitionLimits.MAX_PATH_LENGTH) / 2.0);
         maxIndexingWeight = computeMaxCost(Schema::getIndexingWeight);
         compressesSources = settings.path("codec").asString("").matches("(?i)best_compression|zlib|zstd|zstd_no_dict");
         sortKeys = settings.has("sort") ? parseSortKeys(settings.get("sort"), mappingsByPath) : List.of();
@@ -88,28 +96,72 @@ public final class Schema {
     }
 
     /** Returns the {@code copy_to} targets of each dynamic template that has any. */
-    List<List<FieldMapping>> listTemplateTargets() {
+    private List<List<FieldMapping>> listTemplateTargets() {
         DynamicTemplates templates = root.copyingTemplates();
         return templates == null ? List.of() : templates.listTargetGroups();
     }
 
     /** Returns the cached schema of {@code layout}. */
     public static Schema of(Layout layout) {
-        return CACHE.get(layout);
+        return CACHE.getSchema(layout);
     }
 
-    /** Checks that {@code source} is one UTF-8 JSON object that {@link #createDocument} accepts. */
+    /** Keeps the schemas of {@code catalog} compiled, and lets those of earlier catalogs be freed once they are unused. */
+    public static void retainSchemas(Catalog catalog) {
+        CACHE.retainLayouts(catalog.indexes().stream()
+                .flatMap(index -> index.generations().stream())
+                .map(Generation::layout)
+                .toList());
+    }
+
+    /** Checks that {@code source} is one UTF-8 JSON object that fits the mapping, and is within the limits of a new document. */
     public void validateSource(String id, byte[] source, int maxDepth) {
-        // The count comes first, because it bounds the analysis that checks the length of each term.
-        checkTokenCount(id, source);
-        SourceParser.parseSource(root, id, source, maxDepth, null);
+        checkLimits(id, source);
+        checkMembers(id, source, maxDepth, true);
     }
 
-    /** Checks the limit on a document's tokens. A source that is too short to reach it is not parsed. */
-    public void checkTokenCount(String id, byte[] source) {
-        if (source.length * maxTokensPerByte > TokenCounter.MAX_TOKEN_COUNT) {
-            SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, new TokenCounter(id, analyzer)::addField);
+    /** Checks that {@code source} fits the mapping. It, or a document that contains it, must have passed {@link #checkLimits}. */
+    public void checkMembers(String id, byte[] source, int maxDepth, boolean enforcesStrict) {
+        AnalysisBudget.callUnlimited(0, () -> {
+            SourceParser.parseSource(
+                    root,
+                    id,
+                    source,
+                    maxDepth,
+                    null,
+                    enforcesStrict ? SourceParser.ENFORCE_STRICT : SourceParser.IGNORE_STRICT);
+            return true;
+        });
+    }
+
+    /** Checks the tokens and steps of a new document. A source that is too short to reach either limit is not parsed. */
+    public void checkLimits(String id, byte[] source) {
+        if (source.length * maxTokensPerByte > TokenCounter.MAX_TOKEN_COUNT
+                || source.length * maxStepsPerByte > AnalysisBudget.MAX_STEP_COUNT) {
+            AnalysisBudget.callLimited(
+                    "document [" + id + "]",
+                    () -> countFields(id, source, new TokenCounter(id, analyzer, TokenCounter.MAX_TOKEN_COUNT)));
         }
+    }
+
+    /** A later limit would leave a saved document unindexed on the replicas that a later build replays or backfills. */
+    private void checkLimitsOfIndexingVersion(String id, byte[] source) {
+        int maxTokenCount = indexingVersion == 1 ? VERSION_1_MAX_TOKEN_COUNT : TokenCounter.MAX_TOKEN_COUNT;
+        if (indexingVersion >= 3) {
+            checkLimits(id, source);
+        } else if (source.length * maxTokensPerByte > maxTokenCount) {
+            countFields(id, source, new TokenCounter(id, analyzer, maxTokenCount));
+        }
+    }
+
+    private FieldCounter countFields(String id, byte[] source, FieldCounter counter) {
+        SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, counter, SourceParser.IGNORE_STRICT);
+        return counter;
+    }
+
+    /** Calls {@code task}, which analyzes the result of {@link #createDocument}, without the limits on other texts. */
+    public <T, X extends Throwable> T callUnlimited(ScopedValue.CallableOp<T, X> task) throws X {
+        return AnalysisBudget.callUnlimited(indexingVersion == 1 ? VERSION_1_MAX_CHARACTER_COUNT : 0, task);
     }
 
     /** Returns about how many bytes of plain text are as much work to index as {@code source}, which is valid. */
@@ -118,11 +170,11 @@ public final class Schema {
             return source.length;
         }
         DoubleAdder textBytes = new DoubleAdder();
-        SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, field -> {
+        callUnlimited(() -> countFields(id, source, field -> {
             if (mappingsByPath.get(field.name()) instanceof TextMapping text) {
                 textBytes.add(text.getIndexingWeight() * field.stringValue().length());
             }
-        });
+        }));
         return Math.max(source.length, textBytes.intValue());
     }
 
@@ -132,19 +184,27 @@ public final class Schema {
 
     /** Returns the Lucene document of {@code put}, whose source has passed validation under some schema. */
     public List<IndexableField> createDocument(Put put) {
-        checkTokenCount(put.id(), put.source());
-        List<IndexableField> document = StoredDocuments.createUnindexedDocument(put);
-        SourceParser.parseSource(root, put.id(), put.source(), Integer.MAX_VALUE, document::add);
-        return document;
+        return createDocument(put, SourceParser.ENFORCE_STRICT);
+    }
+
+    /** As {@link #createDocument(Put)}, but skips a field that {@code dynamic: strict} forbids, and reports it. */
+    public List<IndexableField> createDocument(Put put, Consumer<ApiException> onStrictViolation) {
+        return addFields(put.id(), put.source(), StoredDocuments.createUnindexedDocument(put), onStrictViolation);
+    }
+
+    private List<IndexableField> addFields(
+            String id, byte[] source, List<IndexableField> document, Consumer<ApiException> onStrictViolation) {
+        return callUnlimited(() -> {
+            checkLimitsOfIndexingVersion(id, source);
+            SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, document::add, onStrictViolation);
+            return document;
+        });
     }
 
     /** Returns the values of the mapped fields of a stored source; none if the document is stored unindexed. */
     public List<IndexableField> listFieldValues(String id, byte[] source) {
-        List<IndexableField> values = new ArrayList<>();
         try {
-            checkTokenCount(id, source);
-            SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, values::add);
-            return values;
+            return addFields(id, source, new ArrayList<>(), SourceParser.IGNORE_STRICT);
         } catch (ApiException _) {
             return List.of();
         }
@@ -242,6 +302,48 @@ public final class Schema {
             parent = child;
         }
         return parent;
+    }
+
+    @Nullable
+    DynamicTemplates findCopyingTemplates() {
+        return root.copyingTemplates();
+    }
+
+    /** Returns whether no object above {@code path} has {@code enabled: false}. */
+    boolean readsPath(String path) {
+        for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
+            if (mappingsByPath.get(path.substring(0, end)) instanceof ObjectMapping object && !object.enabled()) {
+                return false;
+            }
+        }
+        return root.object().enabled();
+    }
+
+    /** Returns the treatment of a value at {@code path}, or null if that is mapped or is below a field. */
+    @Nullable
+    Dynamic findDynamic(String path) {
+        Mapping mapping = root.object();
+        for (String name : path.split("\\.", -1)) {
+            if (!(mapping instanceof ObjectMapping object)) {
+                return null;
+            }
+            mapping = object.properties().get(name);
+            if (mapping == null || !object.enabled()) {
+                return object.enabled() ? object.dynamic() : Dynamic.FALSE;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the empty prefix, and the path of each mapping that takes JSON objects, followed by a dot. */
+    List<String> listObjectPrefixes() {
+        return Stream.concat(
+                        Stream.of(""),
+                        mappingsByPath.values().stream()
+                                .filter(mapping ->
+                                        mapping instanceof ObjectMapping || mapping instanceof GeoPointMapping)
+                                .map(mapping -> mapping.getName() + "."))
+                .toList();
     }
 
     private static ApiException createQueryError(String reason) {

@@ -26,9 +26,13 @@ final class SourceParser {
     private static final JsonMapper VALIDATING_MAPPER = createMapper(true);
     private static final JsonMapper INDEXING_MAPPER = createMapper(false);
 
-    /** The templates examine a path once for each value below it. */
-    private static final int MAX_TEMPLATE_PATH_LENGTH = 1024;
+    static final Consumer<ApiException> IGNORE_STRICT = _ -> {};
+    static final Consumer<ApiException> ENFORCE_STRICT = violation -> {
+        throw violation;
+    };
 
+    private final AnalysisBudget budget = AnalysisBudget.getCurrent();
+    private final Consumer<ApiException> onStrictViolation;
     private final @Nullable DynamicTemplates templates;
     private final String id;
     private final JsonParser parser;
@@ -42,7 +46,9 @@ final class SourceParser {
             JsonParser parser,
             int sourceLength,
             int maxDepth,
-            @Nullable Consumer<IndexableField> document) {
+            @Nullable Consumer<IndexableField> document,
+            Consumer<ApiException> onStrictViolation) {
+        this.onStrictViolation = onStrictViolation;
         this.sourceLength = sourceLength;
         this.templates = templates;
         this.id = id;
@@ -65,9 +71,17 @@ final class SourceParser {
                 .build();
     }
 
-    /** Appends the mapped fields of {@code source} to {@code document}, or only validates if that is null. */
+    /**
+     * Appends the mapped fields of {@code source} to {@code document}, or only validates if that is null. A field that {@code dynamic: strict}
+     * forbids is skipped if {@code onStrictViolation} returns.
+     */
     static void parseSource(
-            RootMapping root, String id, byte[] source, int maxDepth, @Nullable Consumer<IndexableField> document) {
+            RootMapping root,
+            String id,
+            byte[] source,
+            int maxDepth,
+            @Nullable Consumer<IndexableField> document,
+            Consumer<ApiException> onStrictViolation) {
         if (document == null && !isValidUtf8(source)) {
             throw createError(id, "the source is not valid UTF-8");
         }
@@ -75,7 +89,7 @@ final class SourceParser {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw createError(id, "the source is not a JSON object");
             }
-            new SourceParser(root.copyingTemplates(), id, parser, source.length, maxDepth, document)
+            new SourceParser(root.copyingTemplates(), id, parser, source.length, maxDepth, document, onStrictViolation)
                     .parseValue(root.object());
             if (parser.nextToken() != null) {
                 throw createError(id, "the source has content after its JSON object");
@@ -129,6 +143,7 @@ final class SourceParser {
             }
         } else if (mapping instanceof UnmappedField field && templates != null && token != JsonToken.VALUE_NULL) {
             String text = parser.getString();
+            budget.chargeSteps(templates.countSteps(field.name().length()));
             templates.listCopyTargets(field.name(), token, text).forEach(target -> addValue(target, text, token));
         } else if (mapping instanceof ObjectMapping object && object.enabled() && token != JsonToken.VALUE_NULL) {
             throw createError(id, "field [" + object.name() + "] is mapped as an object, but has a scalar value");
@@ -157,11 +172,11 @@ final class SourceParser {
                     id, "field [" + mapping.getName() + "] is not an object, so it cannot contain [" + path[1] + "]");
         }
         if (object.dynamic() == Dynamic.STRICT) {
-            throw new ApiException(
+            onStrictViolation.accept(new ApiException(
                     400,
-                    "strict_dynamic_mapping_exception",
+                    Schema.STRICT_ERROR_TYPE,
                     "mapping set to strict, dynamic introduction of [" + path[0] + "] within ["
-                            + (object.name().isEmpty() ? "_doc" : object.name()) + "] is not allowed");
+                            + (object.name().isEmpty() ? "_doc" : object.name()) + "] is not allowed"));
         }
         return object.dynamic() == Dynamic.TRUE ? findUnmappedField(object, name) : null;
     }
@@ -172,9 +187,10 @@ final class SourceParser {
             return null;
         }
         String path = parent.getName().isEmpty() ? name : parent.getName() + "." + name;
-        if (path.length() > MAX_TEMPLATE_PATH_LENGTH) {
+        if (path.length() > DefinitionLimits.MAX_PATH_LENGTH) {
             throw createError(
-                    id, "the path of an unmapped field has more than " + MAX_TEMPLATE_PATH_LENGTH + " characters");
+                    id,
+                    "the path of an unmapped field has more than " + DefinitionLimits.MAX_PATH_LENGTH + " characters");
         }
         return new UnmappedField(path);
     }
@@ -201,6 +217,7 @@ final class SourceParser {
     }
 
     private void addValue(FieldMapping field, @Nullable String text, JsonToken token) {
+        budget.chargeSteps(field.getStepsPerValue() + (text == null ? 0 : text.length() / 4L));
         try {
             field.addValue(text, token == JsonToken.VALUE_STRING, document);
         } catch (IllegalArgumentException e) {
@@ -217,6 +234,7 @@ final class SourceParser {
     }
 
     private void handleMalformedValue(FieldMapping field, IllegalArgumentException failure) {
+        budget.chargeSteps(field.getStepsPerMalformedValue());
         if (!field.ignoresMalformed()) {
             String problem = String.valueOf(failure.getMessage());
             throw createFieldError(field, problem.length() > 200 ? problem.substring(0, 200) + "..." : problem);

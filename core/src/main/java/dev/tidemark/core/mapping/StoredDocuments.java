@@ -6,6 +6,8 @@ import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.document.BinaryDocValuesField;
@@ -16,6 +18,7 @@ import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code _id}: one term, the big-endian id hash followed by the id. Term order is therefore the key order of the
- *       home store, and a hash range is a term range.
+ *       home store, and a hash range is a term range. An id that is too long for a term is replaced by its digest.
  *   <li>{@code _seq_no}: numeric doc values.
  *   <li>{@code _source}: binary doc values with the format version, the document version, the id and the source, so
  *       that a hit costs one uncompressed read. A CRC-32C follows, because Lucene does not verify a file's checksum on
@@ -64,12 +67,13 @@ public final class StoredDocuments {
     /** Returns a mutable document that can be read by id and backfilled, but has no mapped field. */
     public static List<IndexableField> createUnindexedDocument(Put put) {
         BytesRef idTerm = createIdTerm(put.id()).bytes();
-        int idLength = idTerm.length - Integer.BYTES;
+        BytesRef id = new BytesRef(put.id());
+        int idLength = id.length;
         ByteBuffer stored = ByteBuffer.allocate(HEADER_BYTES + idLength + put.source().length + Integer.BYTES)
                 .put(FORMAT_VERSION)
                 .putLong(put.version())
                 .putInt(idLength)
-                .put(idTerm.bytes, idTerm.offset + Integer.BYTES, idLength)
+                .put(id.bytes, 0, idLength)
                 .put(put.source());
         stored.putInt(computeChecksum(stored.array(), 0, stored.position(), put.seqNo()));
         List<IndexableField> document = new ArrayList<>(16);
@@ -81,10 +85,27 @@ public final class StoredDocuments {
 
     public static Term createIdTerm(String id) {
         BytesRef idBytes = new BytesRef(id);
+        if (Integer.BYTES + idBytes.length > IndexWriter.MAX_TERM_LENGTH) {
+            idBytes = digestId(idBytes);
+        }
         ByteBuffer term = ByteBuffer.allocate(Integer.BYTES + idBytes.length)
                 .putInt((int) HashRange.hashId(id))
                 .put(idBytes.bytes, 0, idBytes.length);
         return new Term(ID_FIELD, new BytesRef(term.array()));
+    }
+
+    /** Returns the byte 0xFF, which no UTF-8 text has, and the SHA-256 of {@code id}. */
+    private static BytesRef digestId(BytesRef id) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update(id.bytes, id.offset, id.length);
+            return new BytesRef(ByteBuffer.allocate(1 + digest.getDigestLength())
+                    .put((byte) 0xFF)
+                    .put(digest.digest())
+                    .array());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     /** Returns the lower bound of the id terms with {@code hash}, which is less than {@link HashRange#HASH_COUNT}. */

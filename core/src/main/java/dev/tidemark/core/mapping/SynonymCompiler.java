@@ -20,6 +20,7 @@ import org.apache.lucene.util.CharsRef;
 /** Compiles the synonym filters of one index, within a limit on their total size. Thread-safe. */
 final class SynonymCompiler {
     private static final int MAX_PAIR_COUNT = 2_000_000;
+    private static final long STEPS_PER_CHARACTER = 8;
 
     private final AtomicLong remainingPairCount;
 
@@ -37,17 +38,21 @@ final class SynonymCompiler {
         List<String> rules = definition.listStrings("synonyms");
         definition.rejectUnreadKeys();
         definition.getNode("synonyms");
+        String text = String.join("\n", rules);
+        AnalysisBudget.getCurrent().chargeSteps(STEPS_PER_CHARACTER * text.length());
         try {
-            parser.parse(new StringReader(String.join("\n", rules)));
+            parser.parse(new StringReader(text));
             SynonymMap synonyms = parser.build();
             if (synonyms.fst == null) {
                 return new Filter<>(UnaryOperator.identity());
             }
-            return new Filter<>(
-                    graph
-                            ? input -> new SynonymGraphFilter(input, synonyms, false)
-                            : input -> new org.apache.lucene.analysis.synonym.SynonymFilter(input, synonyms, false),
-                    1.0 + parser.maxOutputLength);
+            return new Filter<TokenStream>(
+                            graph
+                                    ? input -> new SynonymGraphFilter(input, synonyms, false)
+                                    : input -> new org.apache.lucene.analysis.synonym.SynonymFilter(
+                                            input, synonyms, false),
+                            1.0 + parser.maxOutputLength)
+                    .withWeight(synonyms.maxHorizontalContext);
         } catch (IOException | ParseException e) {
             throw definition.createError("has invalid [synonyms]: " + e.getMessage() + ": " + e.getCause());
         }

@@ -33,6 +33,7 @@ public final class TextMapping extends FieldMapping {
     private final Analyzer searchAnalyzer;
     private final int positionGap;
     private final int uncheckedLength;
+    private final double maxStepsPerByte;
     private final boolean usesStandardDefaults;
     private final boolean analyzesWords;
 
@@ -42,6 +43,7 @@ public final class TextMapping extends FieldMapping {
         indexAnalyzer = analyzers.getAnalyzer(analyzerName);
         searchAnalyzer = analyzers.getAnalyzer(parameters.getString(
                 "search_analyzer", analyzers.getDefaultSearchName(parameters.findString("analyzer"))));
+        maxStepsPerByte = AnalysisChain.getStepsPerCharacter(indexAnalyzer);
         double characterExpansion = AnalysisChain.getCharacterExpansion(indexAnalyzer);
         uncheckedLength =
                 characterExpansion > CountingCharFilter.MAX_EXPANSION || Double.isInfinite(getMaxTokensPerByte())
@@ -95,6 +97,11 @@ public final class TextMapping extends FieldMapping {
     }
 
     @Override
+    double getMaxStepsPerByte() {
+        return maxStepsPerByte;
+    }
+
+    @Override
     boolean hasNorms() {
         return !fieldType.omitNorms();
     }
@@ -104,7 +111,7 @@ public final class TextMapping extends FieldMapping {
         if (text == null || !isIndexed()) {
             return;
         }
-        if (text.length() > uncheckedLength) {
+        if (text.length() > uncheckedLength && !(document instanceof FieldCounter)) {
             checkTokens(text);
         }
         if (document != null) {
@@ -122,6 +129,7 @@ public final class TextMapping extends FieldMapping {
         if (indexAnalyzer instanceof StandardAnalyzer) {
             return; // It splits tokens at 255 characters.
         }
+        AnalysisBudget.getCurrent().chargeSteps(2L * text.length());
         try (TokenStream tokens = indexAnalyzer.tokenStream(getName(), text)) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             OffsetAttribute offsets = tokens.addAttribute(OffsetAttribute.class);

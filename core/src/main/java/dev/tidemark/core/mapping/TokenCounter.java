@@ -13,7 +13,7 @@ import org.apache.lucene.util.BytesRef;
  * Counts the tokens of one document, and throws status 400 at the first one over the limit. The limit is a constant,
  * because all replicas must reach the same result for a record. Not thread-safe.
  */
-final class TokenCounter {
+final class TokenCounter implements FieldCounter {
     static final int MAX_TOKEN_COUNT = 2_000_000;
 
     /** A term counts once for this many bytes, so that the limit also bounds the size of the terms. */
@@ -21,9 +21,11 @@ final class TokenCounter {
 
     private final String id;
     private final Analyzer analyzer;
+    private final int maxTokenCount;
     private long tokenCount;
 
-    TokenCounter(String id, Analyzer analyzer) {
+    TokenCounter(String id, Analyzer analyzer, int maxTokenCount) {
+        this.maxTokenCount = maxTokenCount;
         this.id = id;
         this.analyzer = analyzer;
     }
@@ -33,12 +35,14 @@ final class TokenCounter {
         return Math.max(1, Math.ceilDiv(byteCount, BYTES_PER_TOKEN));
     }
 
-    void addField(IndexableField field) {
+    @Override
+    public void accept(IndexableField field) {
         BytesRef term = field.binaryValue();
         if (term != null || field.numericValue() != null) {
             addTokens(field, term == null ? 1 : countTermTokens(term.length));
             return;
         }
+        AnalysisBudget.getCurrent().chargeSteps(2L * field.stringValue().length());
         // Analysis takes time, and a value takes positions, even if it has no token.
         long minimumCount = tokenCount + countTermTokens(field.stringValue().length());
         try (TokenStream tokens = field.tokenStream(analyzer, null)) {
@@ -56,8 +60,8 @@ final class TokenCounter {
 
     private void addTokens(IndexableField field, long addedCount) {
         tokenCount += addedCount;
-        if (tokenCount > MAX_TOKEN_COUNT) {
-            throw ApiException.illegalArgument("document [" + id + "] has more than " + MAX_TOKEN_COUNT
+        if (tokenCount > maxTokenCount) {
+            throw ApiException.illegalArgument("document [" + id + "] has more than " + maxTokenCount
                     + " tokens in all, at field [" + field.name() + "]; a term counts once per " + BYTES_PER_TOKEN
                     + " bytes");
         }

@@ -10,6 +10,7 @@ import dev.tidemark.core.record.DocumentRecord.Put;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.lucene.analysis.TokenStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,7 +21,7 @@ class AnalysisLimitsTest {
              'analyzer': {'default': {'tokenizer': 'standard', 'filter': 'prefixes'}}}""";
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {2, 3})
     void limitsThePrefixesOfLongWords(int indexingVersion) {
         Schema schema = createSchema(PREFIX_ANALYSIS, createMultiFields("'type': 'text'", 32), indexingVersion);
 
@@ -88,6 +89,124 @@ class AnalysisLimitsTest {
                 "'a1 b2'");
     }
 
+    @Test
+    void indexesASavedDocumentThatExceedsALaterLimit() {
+        assertRejectedOnlyAtHome(
+                createSchema(PREFIX_ANALYSIS, createMultiFields("'type': 'text'", 32), 1),
+                "'" + ("x".repeat(255) + " ").repeat(40) + "'",
+                "more than 2000000 tokens");
+        assertRejectedOnlyAtHome(
+                createChainSchema(
+                        "'char_filter': {'m': {'type': 'mapping', 'mappings': 'a => aaaa'}}",
+                        "'tokenizer': 'standard', 'char_filter': ['m', 'm', 'm']",
+                        1),
+                "'a'",
+                "more than 16 times");
+        assertRejectedOnlyAtHome(
+                createChainSchema(
+                        "'filter': {'short': {'type': 'length', 'max': 10}}",
+                        "'tokenizer': 'keyword', 'filter': 'short'",
+                        2),
+                "'" + "a".repeat(900_000) + "'",
+                "steps");
+    }
+
+    @Test
+    void limitsTheWorkOnALongToken() {
+        Schema schema = createChainSchema(
+                "'filter': {'g': {'type': 'ngram', 'min_gram': 3, 'max_gram': 3}}",
+                "'tokenizer': 'keyword', 'filter': 'g'",
+                3);
+
+        assertRejected(schema, "'" + "wool coat ".repeat(10_000) + "'", "more than 250000000 steps");
+        assertAccepted(schema, "'" + "wool coat ".repeat(500) + "'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<?", "<a <!--#", "<a \\u0022b=\\u0022"})
+    void limitsTheRescansOfUnclosedTags(String fragment) {
+        assertRejected(createHtmlSchema(), "'" + fragment.repeat(100_000 / 5) + "'", "steps");
+    }
+
+    @Test
+    void acceptsAMegabyteOfHtml() {
+        assertAccepted(
+                createHtmlSchema(),
+                "'" + "<p class=\\u0022a<b\\u0022>1 < 2, <b>it\\u0027s</b><?x y?><br/></p>".repeat(20_000) + "'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(|)", "()?", "(?:a?|b?)", "[(]?\\\\Q[\\\\E?(|)"})
+    void limitsBacktrackingThatReadsNoCharacter(String element) {
+        Schema schema = createChainSchema(
+                "'filter': {'p': {'type': 'pattern_replace', 'pattern': '\\\\z" + element.repeat(45) + "\\\\A'}}",
+                "'tokenizer': 'standard', 'filter': 'p'",
+                3);
+
+        assertThatThrownBy(() -> AnalysisBudget.callWithin(
+                        100_000, ArithmeticException::new, () -> schema.createDocument(createPut("'hello'"))))
+                .isInstanceOf(ArithmeticException.class);
+    }
+
+    @Test
+    void limitsStackedShinglesAlsoOutsideOfADocument() {
+        Schema schema = createChainSchema(
+                "'filter': {'s': {'type': 'shingle', 'min_shingle_size': 8, 'max_shingle_size': 8, 'output_unigrams': false}}",
+                "'tokenizer': 'standard', 'filter': [" + joinItems(12, _ -> "'s'") + "]",
+                3);
+        String text = "wool coat ".repeat(50);
+
+        assertRejected(schema, "'" + text + "'", "steps");
+        assertThatThrownBy(() -> {
+                    try (TokenStream tokens = schema.getAnalyzer().tokenStream("f", text)) {
+                        tokens.reset();
+                        tokens.incrementToken();
+                    }
+                })
+                .hasMessageContaining("steps");
+    }
+
+    @Test
+    void limitsTheMalformedValuesThatAreIgnored() {
+        Schema schema = createSchema("{}", createMultiFields("'type': 'long', 'ignore_malformed': true", 900), 3);
+
+        assertThatThrownBy(() -> schema.createDocument(createPut("[" + "'x',".repeat(200) + "1]")))
+                .hasMessageContaining("steps");
+    }
+
+    @Test
+    void limitsOnlyNewDefinitions() {
+        String chain = "'tokenizer': 'standard', 'filter': [" + joinItems(65, _ -> "'uppercase'") + "]";
+        String properties =
+                "{'" + "a".repeat(600) + "': {'properties': {'" + "b".repeat(600) + "': {'type': 'long'}}}}";
+
+        assertThatThrownBy(
+                        () -> LayoutsTest.parseLayout("{'settings': {'analysis.analyzer.a': {" + chain + "}}}", null))
+                .hasMessage("[analysis.analyzer.a] has more than 64 filters");
+        assertThatThrownBy(() -> LayoutsTest.parseLayout("{'mappings': {'properties': " + properties + "}}", null))
+                .hasMessageContaining("more than 1024 characters");
+        assertAccepted(createChainSchema("'filter': {}", chain, 2), "'coat'");
+        assertThat(createSchema("{}", properties, 2).getFields()).hasSize(1);
+    }
+
+    private static Schema createHtmlSchema() {
+        return createChainSchema("'filter': {}", "'tokenizer': 'standard', 'char_filter': 'html_strip'", 3);
+    }
+
+    private static Schema createChainSchema(String components, String chain, int indexingVersion) {
+        return createSchema(
+                "{" + components + ", 'analyzer': {'default': {" + chain + "}}}",
+                "{'f': {'type': 'text'}}",
+                indexingVersion);
+    }
+
+    private static void assertRejectedOnlyAtHome(Schema schema, String value, String reason) {
+        Put put = createPut(value);
+        assertThatThrownBy(() -> schema.validateSource(put.id(), put.source(), 10))
+                .hasMessageContaining(reason);
+        assertThat(schema.createDocument(put)).anyMatch(field -> field.name().equals("f"));
+    }
+
     private static String createSynonymAnalysis(String rule) {
         return "{'filter': {'s': {'type': 'synonym', 'synonyms': ['" + rule
                 + "']}}, 'analyzer': {'default': {'tokenizer': 'standard', 'filter': 's'}}}";
@@ -102,7 +221,7 @@ class AnalysisLimitsTest {
         return IntStream.range(0, count).mapToObj(itemFactory).collect(Collectors.joining(","));
     }
 
-    /** A replica refuses what home refuses, because the log may hold a record that home accepted without the limit. */
+    /** A replica refuses it too, which fails a rebuild that meets such a document. */
     private static void assertRejected(Schema schema, String value, String reason) {
         Put put = createPut(value);
         assertThatThrownBy(() -> schema.validateSource(put.id(), put.source(), 10))

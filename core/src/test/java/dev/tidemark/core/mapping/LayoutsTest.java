@@ -96,6 +96,21 @@ class LayoutsTest {
     }
 
     @Test
+    void removesNullSortSettings() {
+        Layout sorted = parseLayout(
+                "{'settings': {'sort': {'field': 'a', 'order': 'desc'}}, 'mappings': {'properties': {'a': {'type': 'long'}}}}",
+                null);
+
+        assertThat(parseLayout("{'settings': {'sort.field': null, 'sort.order': null}}", sorted)
+                        .settingsJson())
+                .doesNotContain("sort");
+        assertThat(parseLayout("{'settings': {'sort.field': null}}", sorted).settingsJson())
+                .doesNotContain("sort");
+        assertThat(parseLayout("{'settings': {'sort.order': null}}", sorted).settingsJson())
+                .contains("\"sort\":{\"field\":\"a\"}");
+    }
+
+    @Test
     void addsFieldsWithoutChangingTheExistingOnes() {
         Layout layout = parseLayout(
                 "{'mappings': {'dynamic_templates': [{'t': {'mapping': {'copy_to': 'a.b'}}}], 'properties': {'a.b': {'type': 'text'}}}}",

@@ -3,6 +3,7 @@ package dev.tidemark.gateway.admin;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.mapping.AnalysisBudget;
 import dev.tidemark.core.mapping.KeywordMapping;
 import dev.tidemark.core.mapping.Mapping;
 import dev.tidemark.core.mapping.Schema;
@@ -36,6 +37,10 @@ final class AnalyzeOperation {
     private AnalyzeOperation() {}
 
     static RestResponse analyzeTexts(RestRequest request, Schema schema) {
+        return AnalysisBudget.callLimited("[text]", () -> createResponse(request, schema));
+    }
+
+    private static RestResponse createResponse(RestRequest request, Schema schema) {
         if (request.getBody().length > MAX_BODY_BYTES) {
             throw ApiException.illegalArgument("[_analyze] takes a body of at most " + MAX_BODY_BYTES + " bytes");
         }
@@ -67,6 +72,8 @@ final class AnalyzeOperation {
             }
         } catch (IllegalArgumentException | IOException e) {
             throw ApiException.illegalArgument(String.valueOf(e.getMessage()));
+        } catch (StackOverflowError _) {
+            throw ApiException.illegalArgument("the analysis of [text] overflows the stack");
         }
         return RestResponse.ofJson(200, Json.MAPPER.createObjectNode().set("tokens", operation.tokens));
     }

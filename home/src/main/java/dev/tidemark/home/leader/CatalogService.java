@@ -15,6 +15,7 @@ import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.catalog.IndexDefinitions;
 import dev.tidemark.home.catalog.RebuildOptions;
 import dev.tidemark.home.config.HomeSettings;
+import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.sequencer.LeaderTerm;
 import dev.tidemark.home.sequencer.Proposer;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class CatalogService {
 
     private static final int MAX_PENDING_CHANGE_COUNT = 16;
+    private static final int MAX_ENTRY_CATALOG_BYTES = ReplicatedLog.MAX_PAYLOAD_BYTES * 3 / 4;
 
     private final LeaderTerm term;
     private final Proposer proposer;
@@ -122,6 +124,13 @@ final class CatalogService {
             return CompletableFuture.failedFuture(ApiException.rejected(
                     MAX_PENDING_CHANGE_COUNT + " catalog changes are pending; retry with backoff"));
         }
+        // Aliases, nodes and settings could otherwise outgrow a Raft entry.
+        if (requestId != null
+                && countBytes(next) > MAX_ENTRY_CATALOG_BYTES
+                && countBytes(next) > countBytes(proposer.getCatalog())) {
+            return failWhenConfirmed(ApiException.illegalArgument(
+                    "the catalog would have more than " + MAX_ENTRY_CATALOG_BYTES + " bytes"));
+        }
         pendingChangeCount++;
         return proposer.proposeCatalog(next, requestId).handle((_, failure) -> {
             pendingChangeCount--;
@@ -132,13 +141,14 @@ final class CatalogService {
         });
     }
 
-    private <R> CompletableFuture<R> failWhenConfirmed(ApiException failure) {
+    private <R extends @Nullable Object> CompletableFuture<R> failWhenConfirmed(ApiException failure) {
         return proposer.awaitCommit().thenCompose(_ -> CompletableFuture.failedFuture(failure));
     }
 
     /** Parsing builds analyzers, which would stall the serial step. The result completes on the event loop. */
     private <T> CompletableFuture<T> parseOnWorker(Supplier<T> parser) {
-        return CompletableFuture.supplyAsync(parser, term.workers()).whenCompleteAsync((_, _) -> {}, term.loop());
+        return CompletableFuture.supplyAsync(parser, term.deferredCheckWorkers())
+                .whenCompleteAsync((_, _) -> {}, term.loop());
     }
 
     /** A catalog that exhausts a node's memory would do so again after every restart. */
@@ -156,11 +166,15 @@ final class CatalogService {
                                 + HomeSettings.MAX_REPLICAS_PER_NODE.key() + "] of " + maxReplicaCount);
                     }
                 });
-        int byteCount = Json.BINARY_MAPPER.writeValueAsBytes(catalog).length;
+        int byteCount = countBytes(catalog);
         if (byteCount > IndexDefinitions.MAX_CATALOG_BYTES) {
             throw ApiException.illegalArgument("the definitions of all indexes would have " + byteCount
                     + " bytes, over the limit of " + IndexDefinitions.MAX_CATALOG_BYTES);
         }
         return catalog;
+    }
+
+    private static int countBytes(Catalog catalog) {
+        return Json.BINARY_MAPPER.writeValueAsBytes(catalog).length;
     }
 }

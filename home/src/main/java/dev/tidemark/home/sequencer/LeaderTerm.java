@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
  * @param epochId the random id of the epoch that the term opens
  * @param loop the serial step; it owns all mutable state of the term
  * @param workers run {@code workerCount} CPU-bound or blocking tasks in parallel
+ * @param deferredCheckWorkers run the checks of documents and definitions that can take seconds
  */
 public record LeaderTerm(
         ReplicatedLog log,
@@ -24,7 +25,23 @@ public record LeaderTerm(
         int workerCount,
         ProposedRecords proposedRecords,
         CommittedReceipts receipts,
-        MeterRegistry metrics) {
+        MeterRegistry metrics,
+        Executor deferredCheckWorkers) {
+    /** For a term whose {@code workers} also run the deferred checks. */
+    public LeaderTerm(
+            ReplicatedLog log,
+            long term,
+            long epochId,
+            Settings settings,
+            EventLoop loop,
+            Executor workers,
+            int workerCount,
+            ProposedRecords proposedRecords,
+            CommittedReceipts receipts,
+            MeterRegistry metrics) {
+        this(log, term, epochId, settings, loop, workers, workerCount, proposedRecords, receipts, metrics, workers);
+    }
+
     Timer createStageTimer(String stage) {
         return metrics.timer("tidemark.home.write.latency", "stage", stage);
     }

@@ -4,10 +4,11 @@ import dev.tidemark.home.api.WriteDelivery;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
+import dev.tidemark.home.write.SourceChecks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A write request between its arrival and its response. Confined to the event loop, except for its operations. */
+/** A write request between its arrival and its response. Confined to the event loop, except for its operations and their checks. */
 final class PendingRequest {
     private static final int OPERATION_OVERHEAD_BYTES = 256;
 
@@ -34,6 +35,7 @@ final class PendingRequest {
     private final WriteResult[] results;
     private final CompletableFuture<List<WriteResult>> response = new CompletableFuture<>();
     private final long byteCount;
+    private volatile SourceChecks sourceChecks = SourceChecks.NONE_RECORDED;
     private boolean timedOut;
     private int takenCount;
     private int withdrawalCount;
@@ -94,6 +96,30 @@ final class PendingRequest {
         takenCount = sequenced.index() + 1;
         withdrawalCount++;
         expectedRecordBytes = recordBytes;
+    }
+
+    /** Withdraws {@code item} and every later one, and returns their operations. */
+    List<WriteOperation> withdrawItemsFrom(Item item) {
+        takenCount = item.index();
+        withdrawalCount++;
+        return operations.subList(takenCount, operations.size());
+    }
+
+    SourceChecks getSourceChecks() {
+        return sourceChecks;
+    }
+
+    void setSourceChecks(SourceChecks checks) {
+        sourceChecks = checks;
+    }
+
+    /** Returns the bytes that the failures before the operation at {@code index} would add to the entry of its record. */
+    long computeReceiptBytes(int index) {
+        long receiptBytes = 0;
+        for (int i = receiptResultCount; i < index; i++) {
+            receiptBytes += WriteReceipt.countErrorBytes(results[i]);
+        }
+        return receiptBytes;
     }
 
     /** Returns whether some operations already have a timeout as their result, so that none may be withdrawn. */

@@ -16,6 +16,7 @@ import dev.tidemark.home.api.LeaderTimestamp;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.config.HomeSettings;
 import dev.tidemark.home.consensus.LeadershipLostException;
+import dev.tidemark.home.consensus.ReplicatedLog;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.SourceDelta;
 import io.micrometer.core.instrument.Timer;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Proposer {
     private static final int FULL_BATCH_BYTES = 512 << 10;
+
+    /** The most bytes that one record and its receipt may add to an entry that is not full. */
+    static final int MAX_RECORD_BYTES = ReplicatedLog.MAX_PAYLOAD_BYTES - 3 * FULL_BATCH_BYTES / 2;
 
     /**
      * Batches this large arise when the leader is short of CPU time, and their size makes up for a weaker compression.
@@ -154,7 +158,7 @@ public final class Proposer {
                 .computeIfAbsent(requestId, _ -> new WriteReceipt.Builder(requestId, index, new ArrayList<>()))
                 .results()
                 .add(result);
-        open.recordBytes += result.error() == null ? 0 : result.error().reason().length();
+        open.recordBytes += WriteReceipt.countErrorBytes(result);
     }
 
     /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */

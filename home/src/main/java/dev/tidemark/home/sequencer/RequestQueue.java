@@ -40,6 +40,13 @@ final class RequestQueue {
         roundOperationCount += getQuantumOperationCount(request);
     }
 
+    void removeRequest(PendingRequest request) {
+        if (request.getUntakenCount() > 0) {
+            requests.remove(request);
+            roundOperationCount -= getQuantumOperationCount(request);
+        }
+    }
+
     /**
      * Shortens the quantum of a request if {@code recordBytes}, weighted by indexing cost, far exceeds the estimate for
      * {@code sequenced}, as after a small update of a large document. The request's items that are in slices are
@@ -52,10 +59,7 @@ final class RequestQueue {
                 || request.hasTimedOut()) {
             return;
         }
-        if (request.getUntakenCount() > 0) {
-            requests.remove(request);
-            roundOperationCount -= getQuantumOperationCount(request);
-        }
+        removeRequest(request);
         request.withdrawItemsAfter(sequenced, recordBytes);
         if (request.getUntakenCount() > 0) {
             addRequest(request);

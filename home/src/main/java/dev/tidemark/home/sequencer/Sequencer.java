@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.runtime.HeapBudget.FixedPool;
 import dev.tidemark.home.api.WriteDelivery;
+import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.home.config.HomeSettings;
@@ -37,6 +38,9 @@ public final class Sequencer {
     private static final long MAX_RECENT_BYTES = FixedPool.RECENT_WRITES.getBytes();
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
 
+    /** The requests with deferred checks share their threads in turns of this length. */
+    private static final Duration DEFERRED_CHECK_QUANTUM = Duration.ofMillis(100);
+
     private static final double MAX_SLICED_SECONDS = 0.05;
 
     /** A prepared slice of updates to large documents holds about 2 MB. */
@@ -47,6 +51,11 @@ public final class Sequencer {
 
     private static final WriteResult EXPIRED_RESULT = WriteResult.ofFailure(
             ApiException.rejected("the write was not admitted within its [timeout]; retry with backoff")
+                    .toError());
+
+    private static final WriteResult OVERSIZED_RESULT = WriteResult.ofFailure(
+            ApiException.illegalArgument("the document and the errors of the items before it have more than "
+                            + Proposer.MAX_RECORD_BYTES + " bytes; send it in another request")
                     .toError());
 
     /** Operations that are prepared together; {@code prepared} is null while a worker has them. */
@@ -70,6 +79,7 @@ public final class Sequencer {
     private final DocumentReader store;
     private final FlowControl flowControl;
     private final Duration queueTimeout;
+    private final WriteResult timeoutResult;
     private final Timer sequenceLatency;
     private final Timer totalLatency;
     private final RecentWrites recentWrites = new RecentWrites();
@@ -91,7 +101,7 @@ public final class Sequencer {
         sequenceLatency = term.createStageTimer("sequence");
         totalLatency = term.createStageTimer("total");
         queueTimeout = term.settings().get(HomeSettings.QUEUE_TIMEOUT);
-        WriteResult timeoutResult = WriteResult.ofFailure(ApiException.rejected("the write was not admitted within "
+        timeoutResult = WriteResult.ofFailure(ApiException.rejected("the write was not admitted within "
                         + queueTimeout.toMillis() + " ms (setting [write.queue_timeout]); retry with backoff")
                 .toError());
         queue = new RequestQueue(queueTimeout.toNanos(), item -> completeItem(item, timeoutResult));
@@ -254,10 +264,15 @@ public final class Sequencer {
         }
         switch (resolution) {
             case Resolution.Unchanged(WriteResult result) -> completeItem(item, result);
+            case Resolution.Deferred _ -> deferRequest(item);
             case Resolution.Changed change -> {
                 DocumentRecord record = change.createRecord(proposer.getNextSeqNo());
                 DocumentState state = change.createState(record.seqNo());
                 int recordBytes = record.id().length() + state.getSourceLength();
+                if (recordBytes + item.request().computeReceiptBytes(item.index()) > Proposer.MAX_RECORD_BYTES) {
+                    completeItem(item, OVERSIZED_RESULT);
+                    return;
+                }
                 double cost = FlowControl.computeCost(change.weightedBytes());
                 flowControl.chargeCost(cost);
                 recentWrites.addState(change.key(), state);
@@ -268,6 +283,31 @@ public final class Sequencer {
                 completeItem(item, result);
             }
         }
+    }
+
+    /** Takes the request of {@code item} out of the queue and the slices until its expensive checks have run. */
+    private void deferRequest(Item item) {
+        PendingRequest request = item.request();
+        if (request.hasTimedOut()) {
+            completeItem(item, timeoutResult);
+            return;
+        }
+        queue.removeRequest(request);
+        List<WriteOperation> operations = request.withdrawItemsFrom(item);
+        WriteSchema checkedSchema = refreshSchema();
+        term.deferredCheckWorkers().execute(() -> {
+            long startNanos = term.loop().getNanoTime();
+            if (!request.isExpired(startNanos) && startNanos - request.getArrivalNanos() <= queueTimeout.toNanos()) {
+                request.setSourceChecks(preparer.runDeferredChecks(
+                        operations,
+                        checkedSchema,
+                        () -> term.loop().getNanoTime() - startNanos < DEFERRED_CHECK_QUANTUM.toNanos()));
+            }
+            term.loop().execute(() -> {
+                queue.addRequest(request);
+                sequenceSlices();
+            });
+        });
     }
 
     private void completeItem(Item item, WriteResult result) {

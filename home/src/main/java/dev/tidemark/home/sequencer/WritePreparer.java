@@ -7,10 +7,15 @@ import dev.tidemark.home.store.DocumentReader;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.write.ParsedWrite;
 import dev.tidemark.home.write.Resolution;
+import dev.tidemark.home.write.SourceChecks;
 import dev.tidemark.home.write.WriteSchema;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The parallel step before the sequencer: parses writes, reads their documents, and resolves them. Thread-safe. */
@@ -23,7 +28,9 @@ final class WritePreparer {
      *
      * @param write null if the operation fails whatever the state of its document
      */
-    private record PreparedWrite(@Nullable ParsedWrite write, long baseSeqNo, Resolution resolution) {}
+    private record PreparedWrite(@Nullable ParsedWrite write, long baseSeqNo, Resolution resolution, int loadedBytes) {}
+
+    private static final PreparedWrite DEFERRED_WRITE = new PreparedWrite(null, 0, new Resolution.Deferred(), 0);
 
     /** The speculative resolutions of consecutive operations. Confined to the event loop once it has been returned. */
     final class PreparedWrites {
@@ -77,19 +84,44 @@ final class WritePreparer {
             items.stream().skip(1).forEach(item -> prefetchDocument(item.getOperation(), schema));
         }
         long loadedBytes = 0;
+        Set<PendingRequest> deferredRequests = new HashSet<>();
         for (int index = 0; index < items.size() && loadedBytes < MAX_LOADED_BYTES; index++) {
-            WriteOperation operation = items.get(index).getOperation();
-            try {
-                ParsedWrite write = ParsedWrite.parseWrite(operation, schema);
-                DocumentState recent = recentWrites.findState(write.getKey());
-                DocumentState base = recent != null ? recent : store.readDocument(write.getKey(), write.needsSource());
-                loadedBytes += write.needsSource() ? base.getSourceLength() : 0;
-                prepared.writes.add(new PreparedWrite(write, base.seqNo(), write.resolveWrite(base)));
-            } catch (ApiException e) {
-                prepared.writes.add(new PreparedWrite(null, 0, Resolution.ofFailure(e)));
+            PendingRequest request = items.get(index).request();
+            PreparedWrite write = deferredRequests.contains(request)
+                    ? DEFERRED_WRITE
+                    : prepareWrite(items.get(index).getOperation(), schema, request.getSourceChecks());
+            if (write.resolution() instanceof Resolution.Deferred) {
+                deferredRequests.add(request);
             }
+            loadedBytes += write.loadedBytes();
+            prepared.writes.add(write);
         }
         return prepared;
+    }
+
+    /** Runs the checks of the first of {@code operations}, and of further ones until {@code hasTimeLeft} is false. */
+    SourceChecks runDeferredChecks(List<WriteOperation> operations, WriteSchema schema, BooleanSupplier hasTimeLeft) {
+        return SourceChecks.recordChecks(recorder -> {
+            Iterator<WriteOperation> remaining = operations.iterator();
+            long loadedBytes = 0;
+            do {
+                loadedBytes += prepareWrite(remaining.next(), schema, recorder).loadedBytes();
+            } while (remaining.hasNext() && loadedBytes < MAX_LOADED_BYTES && hasTimeLeft.getAsBoolean());
+        });
+    }
+
+    private PreparedWrite prepareWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks) {
+        try {
+            ParsedWrite write = ParsedWrite.parseWrite(operation, schema, checks);
+            DocumentState recent = recentWrites.findState(write.getKey());
+            DocumentState base = recent != null ? recent : store.readDocument(write.getKey(), write.needsSource());
+            return new PreparedWrite(
+                    write, base.seqNo(), write.resolveWrite(base), write.needsSource() ? base.getSourceLength() : 0);
+        } catch (SourceChecks.DeferredException _) {
+            return DEFERRED_WRITE;
+        } catch (ApiException e) {
+            return new PreparedWrite(null, 0, Resolution.ofFailure(e), 0);
+        }
     }
 
     private void prefetchDocument(WriteOperation operation, WriteSchema schema) {

@@ -11,6 +11,7 @@ import java.util.UUID;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.UnicodeUtil;
 
 /**
  * The results of consecutive operations of one request, from that at {@code firstIndex} through one that emitted a
@@ -42,6 +43,15 @@ public record WriteReceipt(UUID requestId, int firstIndex, byte[] encodedResults
             }
             return new WriteReceipt(requestId, firstIndex, output.toArrayCopy());
         }
+    }
+
+    static int countErrorBytes(WriteResult result) {
+        ApiError error = result.error();
+        return error == null
+                ? 0
+                : error.type().length()
+                        + UnicodeUtil.calcUTF16toUTF8Length(
+                                error.reason(), 0, error.reason().length());
     }
 
     List<WriteResult> decodeResults() {

@@ -46,6 +46,8 @@ record RebuildDryRun(DocumentStore store, Settings settings) {
                     schema.validateSource(put.id(), put.source(), maxNestingDepth);
                 } catch (ApiException e) {
                     errorsById.put(put.id(), e.getReason());
+                } catch (StackOverflowError _) {
+                    errorsById.put(put.id(), "its analysis overflows the stack");
                 }
             }
         }

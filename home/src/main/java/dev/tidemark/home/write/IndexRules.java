@@ -7,13 +7,16 @@ import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.mapping.DeletedIdPolicy;
 import dev.tidemark.core.mapping.Schema;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** What one index accepts under one catalog. Immutable. */
 final class IndexRules {
+    record SchemaRule(Schema schema, boolean enforcesStrict) {}
+
     private final long indexId;
     private final DeletedIdPolicy deletedIdPolicy;
-    private final List<Schema> schemas;
+    private final List<SchemaRule> rules;
     private final long newestGenerationSeqNo;
     private final long maxDocumentBytes;
     private final int maxNestingDepth;
@@ -22,8 +25,8 @@ final class IndexRules {
         indexId = index.id();
         // A rebuild that no region has switched to may still be aborted, so its setting does not apply yet.
         deletedIdPolicy = DeletedIdPolicy.of(index.getNewestActiveGeneration().layout());
-        schemas = index.generations().stream()
-                .map(generation -> Schema.of(generation.layout()))
+        rules = index.generations().stream()
+                .map(generation -> new SchemaRule(Schema.of(generation.layout()), !isSuperseded(index, generation)))
                 .distinct()
                 .toList();
         newestGenerationSeqNo = index.generations().stream()
@@ -34,6 +37,12 @@ final class IndexRules {
         maxNestingDepth = settings.get(CoreSettings.MAX_NESTING_DEPTH);
     }
 
+    /** A region that has yet to switch must not make the fields of a generation unwritable that another region serves. */
+    private static boolean isSuperseded(IndexMetadata index, Generation generation) {
+        return generation.publicNumber() < index.getNewestActiveGeneration().publicNumber()
+                && !index.isRollbackGeneration(generation.number());
+    }
+
     long getIndexId() {
         return indexId;
     }
@@ -42,34 +51,23 @@ final class IndexRules {
         return deletedIdPolicy;
     }
 
-    /** Throws status 400 unless {@code source} is within the limits, and every generation in use can index it. */
-    void validateSource(String id, byte[] source) {
-        checkLength(id, source);
-        validateMembers(id, source);
+    /**
+     * Throws status 400 unless {@code source} is within the limits, and every generation in use can index it. Returns the highest
+     * {@link Schema#computeWeightedBytes} of those generations.
+     */
+    int validateSource(String id, byte[] source, SourceChecks checks) {
+        return validateMembers(id, source, source, checks);
     }
 
     /** As {@link #validateSource} for the result of merging {@code patch} into the source at {@code baseSeqNo}. */
-    void validateMerged(String id, SourceMerger.Merged merged, byte[] patch, long baseSeqNo) {
-        checkLength(id, merged.source());
+    int validateMerged(String id, SourceMerger.Merged merged, byte[] patch, long baseSeqNo, SourceChecks checks) {
         // A source that is newer than every generation has passed all of them, and a top-level member is valid or not
         // by itself. A member that was merged, such as a geo point, depends on both sides.
-        if (baseSeqNo <= newestGenerationSeqNo || merged.nested()) {
-            validateMembers(id, merged.source());
-            return;
-        }
-        validateMembers(id, patch);
-        for (Schema schema : schemas) {
-            schema.checkTokenCount(id, merged.source());
-        }
-    }
-
-    /** As {@link Schema#computeWeightedBytes}, for the most expensive generation in use. */
-    int computeWeightedBytes(String id, byte[] source) {
-        int weightedBytes = 0;
-        for (Schema schema : schemas) {
-            weightedBytes = Math.max(weightedBytes, schema.computeWeightedBytes(id, source));
-        }
-        return weightedBytes;
+        return validateMembers(
+                id,
+                merged.source(),
+                baseSeqNo <= newestGenerationSeqNo || merged.nested() ? merged.source() : patch,
+                checks);
     }
 
     private void checkLength(String id, byte[] source) {
@@ -79,9 +77,17 @@ final class IndexRules {
         }
     }
 
-    private void validateMembers(String id, byte[] source) {
-        for (Schema schema : schemas) {
-            schema.validateSource(id, source, maxNestingDepth);
-        }
+    private int validateMembers(String id, byte[] source, byte[] changedMembers, SourceChecks checks) {
+        checkLength(id, source);
+        return checks.runCheck(
+                new SourceChecks.Key(rules, id, ByteBuffer.wrap(source), ByteBuffer.wrap(changedMembers)), () -> {
+                    int weightedBytes = 0;
+                    for (SchemaRule rule : rules) {
+                        rule.schema().checkLimits(id, source);
+                        rule.schema().checkMembers(id, changedMembers, maxNestingDepth, rule.enforcesStrict());
+                        weightedBytes = Math.max(weightedBytes, rule.schema().computeWeightedBytes(id, source));
+                    }
+                    return weightedBytes;
+                });
     }
 }

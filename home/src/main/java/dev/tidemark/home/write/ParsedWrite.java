@@ -27,8 +27,10 @@ public final class ParsedWrite {
     private final DocumentKey key;
     private final WriteCondition condition;
     private final @Nullable UpdateBody update;
+    private final SourceChecks checks;
+    private final int bodyWeightedBytes;
 
-    private ParsedWrite(WriteOperation operation, WriteSchema schema) {
+    private ParsedWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks) {
         this.operation = operation;
         WriteParameters.checkId(operation.id(), schema.getMaxIdBytes());
         update = operation.type() == WriteOperation.Type.UPDATE ? UpdateBody.parseBody(operation.body()) : null;
@@ -36,16 +38,20 @@ public final class ParsedWrite {
         WriteParameters.checkCondition(operation.type(), condition, update != null && update.upsert() != null);
         index = schema.getIndexRules(operation.indexName());
         key = new DocumentKey(index.getIndexId(), operation.id());
-        if (operation.type() == WriteOperation.Type.INDEX || operation.type() == WriteOperation.Type.CREATE) {
-            index.validateSource(operation.id(), operation.body());
-        }
+        this.checks = checks;
+        bodyWeightedBytes =
+                operation.type() == WriteOperation.Type.INDEX || operation.type() == WriteOperation.Type.CREATE
+                        ? index.validateSource(operation.id(), operation.body(), checks)
+                        : 0;
     }
 
-    /** Parses and checks {@code operation}, or throws a 4xx {@link ApiException}. */
-    public static ParsedWrite parseWrite(WriteOperation operation, WriteSchema schema) {
+    /** Parses and checks {@code operation}, or throws a 4xx {@link ApiException} or a {@link SourceChecks.DeferredException}. */
+    public static ParsedWrite parseWrite(WriteOperation operation, WriteSchema schema, SourceChecks checks) {
         try {
-            return new ParsedWrite(operation, schema);
-        } catch (RuntimeException e) {
+            return new ParsedWrite(operation, schema, checks);
+        } catch (SourceChecks.DeferredException e) {
+            throw e;
+        } catch (RuntimeException | StackOverflowError e) {
             throw convertFailure(operation, e);
         }
     }
@@ -71,15 +77,21 @@ public final class ParsedWrite {
                 return resolveUpdate(update, current);
             }
             return resolvePut(current);
-        } catch (RuntimeException e) {
+        } catch (SourceChecks.DeferredException _) {
+            return new Resolution.Deferred();
+        } catch (RuntimeException | StackOverflowError e) {
             return Resolution.ofFailure(convertFailure(operation, e));
         }
     }
 
     /** Parsing changes no state, and a document that halted the leader would halt each next one on its retry. */
-    private static ApiException convertFailure(WriteOperation operation, RuntimeException failure) {
+    private static ApiException convertFailure(WriteOperation operation, Throwable failure) {
         if (failure instanceof ApiException apiFailure) {
             return apiFailure;
+        }
+        if (failure instanceof StackOverflowError) {
+            return ApiException.illegalArgument(
+                    "document [" + operation.id() + "] overflows the stack in its parsing or analysis");
         }
         if (!(failure instanceof JacksonException)) {
             LOG.warn("unexpected failure on a write to index [{}]", operation.indexName(), failure);
@@ -102,7 +114,7 @@ public final class ParsedWrite {
         }
         checkSeqNo(current);
         Outcome outcome = current.kind() == Kind.LIVE ? Outcome.UPDATED : Outcome.CREATED;
-        return createPut(outcome, version, operation.body(), null);
+        return new Resolution.Changed(key, outcome, version, operation.body(), null, bodyWeightedBytes);
     }
 
     private Resolution resolveUpdate(UpdateBody body, DocumentState current) {
@@ -116,25 +128,23 @@ public final class ParsedWrite {
             if (current.kind() == Kind.DELETED && !index.getDeletedIdPolicy().implicitRecreate()) {
                 return resolveFinalDelete(current);
             }
-            index.validateSource(key.id(), body.upsert());
-            return createPut(Outcome.CREATED, computeVersion(current), body.upsert(), null);
+            int weightedBytes = index.validateSource(key.id(), body.upsert(), checks);
+            return new Resolution.Changed(
+                    key, Outcome.CREATED, computeVersion(current), body.upsert(), null, weightedBytes);
         }
         checkSeqNo(current);
         SourceMerger.Merged merged = SourceMerger.mergeSource(Objects.requireNonNull(current.source()), body.patch());
         if (body.detectNoop() && !merged.changed()) {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }
-        index.validateMerged(key.id(), merged, body.patch(), current.seqNo());
-        return createPut(
+        int weightedBytes = index.validateMerged(key.id(), merged, body.patch(), current.seqNo(), checks);
+        return new Resolution.Changed(
+                key,
                 Outcome.UPDATED,
                 computeVersion(current),
                 merged.source(),
-                SourceDelta.findDelta(current, merged.source()));
-    }
-
-    private Resolution createPut(Outcome outcome, long version, byte[] source, @Nullable SourceDelta delta) {
-        return new Resolution.Changed(
-                key, outcome, version, source, delta, index.computeWeightedBytes(key.id(), source));
+                SourceDelta.findDelta(current, merged.source()),
+                weightedBytes);
     }
 
     /** Returns the version after this write, or throws the conflict of an external version. */

@@ -1,5 +1,6 @@
 package dev.tidemark.home.write;
 
+import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.home.api.WriteResult;
@@ -35,7 +36,16 @@ public sealed interface Resolution {
         }
     }
 
+    /** The write needs a check that {@link SourceChecks} has deferred. */
+    record Deferred() implements Resolution {}
+
+    /** Omits the middle of a long reason, because the reasons of a whole request can share one Raft entry. */
     static Resolution ofFailure(ApiException failure) {
-        return new Unchanged(WriteResult.ofFailure(failure.toError()));
+        String reason = failure.getReason();
+        int keptLength = 512;
+        if (reason.length() > 2 * keptLength) {
+            reason = reason.substring(0, keptLength) + "..." + reason.substring(reason.length() - keptLength);
+        }
+        return new Unchanged(WriteResult.ofFailure(new ApiError(failure.getStatus(), failure.getType(), reason)));
     }
 }

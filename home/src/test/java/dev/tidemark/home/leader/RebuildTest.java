@@ -28,6 +28,7 @@ import dev.tidemark.home.api.ReleaseGenerationRequest;
 import dev.tidemark.home.api.ReplicationStatus;
 import dev.tidemark.home.api.RollBackRebuildRequest;
 import dev.tidemark.home.api.RollBackRegionRequest;
+import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResult;
 import dev.tidemark.transport.Request;
@@ -255,6 +256,21 @@ class RebuildTest {
         assertFailure(new BeginRebuildRequest(INDEX_NAME, encodeJson(body.formatted(confirmed))), 400);
         assertThat(beginRebuild(body.formatted(confirmed + ",'status'")).number())
                 .isEqualTo(3);
+    }
+
+    @Test
+    void acceptsANewFieldOfAStrictMappingOnceARegionServesIt() {
+        beginRebuild("{'confirm_field_changes':['price'],'mappings':{'dynamic':'strict'}}");
+        List.of("us", "eu").forEach(this::reportReady);
+        beginRebuild("{'mappings':{'dynamic':'strict','properties':{'color':{'type':'keyword'}}}}");
+        WriteOperation write = Writes.createIndexWrite("a", "{'color':'red'}");
+        assertThat(home.write(write).getFirst().getHttpStatus()).isEqualTo(400);
+
+        reportReady("us");
+
+        assertThat(home.write(write, Writes.createIndexWrite("b", "{'other':1}")))
+                .extracting(WriteResult::getHttpStatus)
+                .containsExactly(201, 400);
     }
 
     @Test

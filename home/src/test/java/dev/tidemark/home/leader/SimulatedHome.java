@@ -82,6 +82,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     /** The usual maximum delay between a commit and its write to the store. */
     int maxStoreDelayMs = 10;
 
+    /** The time that a deferred check takes. */
+    Duration deferredCheckDelay = Duration.ZERO;
+
     private final RoleContext context;
     private final ProposedRecords proposedRecords = new ProposedRecords();
     private final List<StoreUpdate> committedUpdates = new ArrayList<>();
@@ -152,7 +155,8 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
                         4,
                         proposedRecords,
                         receipts,
-                        context.metrics()),
+                        context.metrics(),
+                        task -> runLater(1, () -> simulation.schedule(deferredCheckDelay.toNanos(), task))),
                 applied);
     }
 
@@ -227,6 +231,7 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
         if (term != currentTerm || draining) {
             return CompletableFuture.failedFuture(new LeadershipLostException("deposed", false));
         }
+        assertThat(payload.length).isLessThanOrEqualTo(MAX_PAYLOAD_BYTES);
         Append append = new Append(payload, new CompletableFuture<>());
         uncommitted.addLast(append);
         runLater(5, () -> {

@@ -1,5 +1,6 @@
 package dev.tidemark.index.lucene;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
@@ -9,6 +10,11 @@ import dev.tidemark.index.memory.SpillFile;
 import dev.tidemark.index.memory.Vocabularies;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
@@ -18,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The documents that have arrived since a flush began. */
 final class BufferSegment extends MutableSegment {
+    private static final long RETRY_STACK_BYTES = 512 << 20;
+
     private final Schema schema;
     private final MemorySegment segment;
     private final @Nullable SpillFile spillFile;
@@ -42,15 +50,50 @@ final class BufferSegment extends MutableSegment {
         IOUtils.close(spillFile);
     }
 
-    /** Adds a document whose id has no live document. One that cannot be indexed is stored unindexed (I2). */
+    /**
+     * Adds a document whose id has no live document. One that cannot be indexed is stored unindexed (I2). {@code onUnindexed} also
+     * receives a violation of {@code dynamic: strict}, which leaves only that field unindexed.
+     */
     void addDocument(DocumentRecord.Put put, BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed)
             throws IOException {
         try {
-            addFields(schema.createDocument(put));
+            indexDocumentWithRetry(put).ifPresent(violation -> onUnindexed.accept(put, violation));
         } catch (RuntimeException e) {
             onUnindexed.accept(put, e);
             addFields(StoredDocuments.createUnindexedDocument(put));
         }
+    }
+
+    /**
+     * Whether an analysis overflows the stack depends on the JIT compiler, so it must not decide what a replica indexes. An overflow
+     * can also leave this thread's token stream open, which Lucene reports as an {@link IllegalStateException} at its next use.
+     */
+    private Optional<ApiException> indexDocumentWithRetry(DocumentRecord.Put put) throws IOException {
+        try {
+            return indexDocument(put);
+        } catch (StackOverflowError | IllegalStateException _) {
+            FutureTask<Optional<ApiException>> retry = new FutureTask<>(() -> indexDocument(put));
+            // An interrupt must not end the wait while the other thread changes the segment.
+            CompletableFuture.runAsync(
+                            retry, Thread.ofPlatform().name("index-large-stack").stackSize(RETRY_STACK_BYTES)::start)
+                    .join();
+            if (retry.state() == Future.State.SUCCESS) {
+                return retry.resultNow();
+            }
+            if (retry.exceptionNow() instanceof StackOverflowError) {
+                throw ApiException.illegalArgument("its analysis overflows the stack");
+            }
+            throw IOUtils.rethrowAlways(retry.exceptionNow());
+        }
+    }
+
+    /** Returns the first violation of {@code dynamic: strict}. */
+    private Optional<ApiException> indexDocument(DocumentRecord.Put put) throws IOException {
+        AtomicReference<ApiException> firstViolation = new AtomicReference<>();
+        return schema.callUnlimited(() -> {
+            addFields(schema.createDocument(put, violation -> firstViolation.compareAndSet(null, violation)));
+            return Optional.ofNullable(firstViolation.get());
+        });
     }
 
     long getAllocatedBytes() {

@@ -269,13 +269,17 @@ final class LuceneWriter implements ShardWriter {
     private void reportUnindexed(DocumentRecord.Put put, RuntimeException cause) {
         String reason = cause instanceof ApiException rejection ? rejection.getReason() : cause.toString();
         String error = "document [" + put.id() + "] cannot be indexed: " + reason;
+        if (unindexedDocumentError == null) {
+            unindexedDocumentError = error;
+        }
+        // This fails a rebuild, but the mapped fields are indexed.
+        if (cause instanceof ApiException rejection && rejection.getType().equals(Schema.STRICT_ERROR_TYPE)) {
+            return;
+        }
         metrics.unindexedDocuments().increment();
         long count = unindexedCount.incrementAndGet();
         if (Long.bitCount(count) == 1) {
             LOG.error("Shard {} has stored {} documents unindexed; {}", shard, count, error);
-        }
-        if (unindexedDocumentError == null) {
-            unindexedDocumentError = error;
         }
     }
 

@@ -138,10 +138,23 @@ class LuceneWriterTest {
         try (ShardWriter writer = storage.openWriter(null)) {
             writer.applyRecord(new DocumentRecord.Put(1, SHARD.indexId(), "id", 1, source), ShardWriter.Mode.LIVE);
 
-            assertThat(writer.getUnindexedDocumentError()).contains("more than 2000000 tokens");
+            assertThat(writer.getUnindexedDocumentError()).contains("more than 16000000 tokens");
             try (Snapshot snapshot = writer.openSnapshot()) {
                 assertThat(snapshot.getDocumentCount()).isOne();
             }
+        }
+    }
+
+    @Test
+    void replacesDocumentsWhoseIdsAreTooLongForATerm() throws IOException {
+        String prefix = "x".repeat(40_000);
+        try (LuceneWriter writer = (LuceneWriter) storage.openWriter(null)) {
+            writer.applyRecord(generator.createPut(1, prefix + "a"), ShardWriter.Mode.LIVE);
+            writer.applyRecord(generator.createPut(2, prefix + "b"), ShardWriter.Mode.LIVE);
+            writer.applyRecord(generator.createPut(3, prefix + "a"), ShardWriter.Mode.LIVE);
+
+            assertThat(writer.getUnindexedDocumentError()).isNull();
+            assertAndClose(new ExpectedSnapshot(writer.openSnapshot(), Map.of(prefix + "a", 3L, prefix + "b", 2L)));
         }
     }
 

@@ -1,0 +1,72 @@
+package dev.tidemark.core.mapping;
+
+import dev.tidemark.core.ApiException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the work of parsing and analysis on the current thread. Work is counted in steps of a few nanoseconds, which depend on the
+ * input alone, so that all nodes accept the same documents. A step also counts against every enclosing budget. Not thread-safe.
+ */
+public final class AnalysisBudget {
+    /** Part of the indexing version, as is every number of steps. */
+    static final long MAX_STEP_COUNT = 250_000_000;
+
+    private static final ScopedValue<AnalysisBudget> CURRENT = ScopedValue.newInstance();
+
+    private final @Nullable AnalysisBudget parent = CURRENT.isBound() ? CURRENT.get() : null;
+    private final Supplier<RuntimeException> failureFactory;
+    private final int exemptCharacterCount;
+    private long remainingStepCount;
+
+    private AnalysisBudget(long stepCount, Supplier<RuntimeException> failureFactory, int exemptCharacterCount) {
+        remainingStepCount = stepCount;
+        this.failureFactory = failureFactory;
+        this.exemptCharacterCount = exemptCharacterCount;
+    }
+
+    /** Calls {@code task}, and ends it with the exception of {@code failureFactory} after {@code stepCount} steps. */
+    public static <T> T callWithin(long stepCount, Supplier<RuntimeException> failureFactory, Supplier<T> task) {
+        return ScopedValue.where(CURRENT, new AnalysisBudget(stepCount, failureFactory, 0))
+                .call(task::get);
+    }
+
+    /** Calls {@code task}, and ends it with status 400 after the steps that one document may take. */
+    public static <T> T callLimited(String subject, Supplier<T> task) {
+        return callWithin(MAX_STEP_COUNT, () -> createLimitError(subject), task);
+    }
+
+    /** For input that has passed its limits. {@code exemptCharacterCount} is the length to which character filters may expand any text. */
+    static <T, X extends Throwable> T callUnlimited(int exemptCharacterCount, ScopedValue.CallableOp<T, X> task)
+            throws X {
+        return ScopedValue.where(
+                        CURRENT, new AnalysisBudget(Long.MAX_VALUE, IllegalStateException::new, exemptCharacterCount))
+                .call(task);
+    }
+
+    /** Outside of any budget, as in a search, each caller gets a new one. */
+    static AnalysisBudget getCurrent() {
+        return CURRENT.isBound()
+                ? CURRENT.get()
+                : new AnalysisBudget(MAX_STEP_COUNT, () -> createLimitError("a text"), 0);
+    }
+
+    void chargeSteps(long stepCount) {
+        if (parent != null) {
+            parent.chargeSteps(stepCount);
+        }
+        remainingStepCount -= stepCount;
+        if (remainingStepCount < 0) {
+            throw failureFactory.get();
+        }
+    }
+
+    int getExemptCharacterCount() {
+        return exemptCharacterCount;
+    }
+
+    private static ApiException createLimitError(String subject) {
+        return ApiException.illegalArgument("the analysis of " + subject + " takes more than " + MAX_STEP_COUNT
+                + " steps; shorten its texts and tokens, or use fewer filters");
+    }
+}

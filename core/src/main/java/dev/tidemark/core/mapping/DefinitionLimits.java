@@ -1,0 +1,86 @@
+package dev.tidemark.core.mapping;
+
+import dev.tidemark.core.ApiException;
+import java.util.List;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** The limits on a new index definition, which are checked before it is compiled. A stored one is exempt. Each throws status 400. */
+final class DefinitionLimits {
+    static final int MAX_PATH_LENGTH = 1024;
+    private static final int MAX_FILTER_COUNT = 64;
+    private static final int MAX_COMPONENT_COUNT = 1000;
+    private static final int MAX_SORT_FIELD_COUNT = 64;
+    private static final int MAX_COPY_COUNT = 4000;
+    private static final int MAX_FORMAT_LENGTH = 1000;
+
+    /** A comment or a control escape of a backslash could hide a bracket from {@link BoundedPattern}. */
+    private static final Pattern UNSUPPORTED_SYNTAX = Pattern.compile("\\(\\?[a-wyzA-Z]*+x|\\\\c\\\\");
+
+    private DefinitionLimits() {}
+
+    static void checkDefinition(JsonNode settings, JsonNode mappings) {
+        checkAnalysis(settings.path("analysis"));
+        checkCount("[index.sort]", settings.at("/sort/field").size(), MAX_SORT_FIELD_COUNT, "fields");
+        checkCount(
+                "the mapping",
+                mappings.findValues("copy_to").stream()
+                        .mapToInt(targets -> Math.max(1, targets.size()))
+                        .sum(),
+                MAX_COPY_COUNT,
+                "[copy_to] targets");
+        checkFields("", mappings);
+    }
+
+    static void checkAnalysis(JsonNode analysis) {
+        checkCount(
+                "[analysis]", analysis.valueStream().mapToInt(JsonNode::size).sum(), MAX_COMPONENT_COUNT, "components");
+        analysis.forEachEntry((kind, components) -> components.forEachEntry((name, definition) -> {
+            String subject = "[analysis." + kind + "." + name + "]";
+            checkCount(
+                    subject,
+                    countNames(definition.path("filter")) + countNames(definition.path("char_filter")),
+                    MAX_FILTER_COUNT,
+                    "filters");
+            JsonNode pattern = definition.path("pattern");
+            if (pattern.isString()
+                    && UNSUPPORTED_SYNTAX.matcher(pattern.asString()).find()) {
+                throw ApiException.illegalArgument(
+                        subject + " does not support the flag [x] or the escape [\\c\\] in its [pattern]");
+            }
+        }));
+    }
+
+    static void checkPath(String path) {
+        if (path.length() > MAX_PATH_LENGTH) {
+            checkCount("the path [" + path.substring(0, 100) + "...]", path.length(), MAX_PATH_LENGTH, "characters");
+        }
+    }
+
+    private static int countNames(JsonNode names) {
+        return names.isString() ? names.asString().split(",", MAX_FILTER_COUNT + 1).length : names.size();
+    }
+
+    private static void checkFields(String prefix, JsonNode parent) {
+        for (String key : List.of("properties", "fields")) {
+            parent.path(key).forEachEntry((name, definition) -> {
+                String path = prefix + name;
+                checkPath(path);
+                if (definition.path("format").isString()) {
+                    checkCount(
+                            "the [format] of field [" + path + "]",
+                            definition.get("format").asString().length(),
+                            MAX_FORMAT_LENGTH,
+                            "characters");
+                }
+                checkFields(path + ".", definition);
+            });
+        }
+    }
+
+    private static void checkCount(String subject, int count, int maxCount, String unit) {
+        if (count > maxCount) {
+            throw ApiException.illegalArgument(subject + " has more than " + maxCount + " " + unit);
+        }
+    }
+}

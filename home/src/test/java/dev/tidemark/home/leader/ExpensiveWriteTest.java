@@ -1,0 +1,102 @@
+package dev.tidemark.home.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.home.api.WriteOperation;
+import dev.tidemark.home.api.WriteRequest;
+import dev.tidemark.home.api.WriteResponse;
+import dev.tidemark.home.api.WriteResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** Writes whose analysis or errors are large. */
+class ExpensiveWriteTest {
+    private static final String TRIGRAM_DEFINITION = """
+            {'settings': {'analysis': {'filter.g': {'type': 'ngram', 'min_gram': 3, 'max_gram': 3},
+                                       'analyzer.default': {'tokenizer': 'keyword', 'filter': 'g'}}},
+             'mappings': {'properties': {'t': {'type': 'text'}}}}""";
+    private static final String SLOW_TEXT = "a".repeat(5_000);
+
+    private SimulatedHome home = new SimulatedHome(1, Map.of());
+
+    @Test
+    void savesOtherWritesDuringASlowAnalysis() {
+        home.createIndex(Writes.INDEX_NAME, TRIGRAM_DEFINITION);
+        home.deferredCheckDelay = Duration.ofSeconds(2);
+        var slow = home.send(new WriteRequest(List.of(Writes.createIndexWrite("slow", "{'t': '" + SLOW_TEXT + "'}"))));
+        home.simulation.runFor(Duration.ofMillis(100));
+
+        long otherSeqNo =
+                home.write(Writes.createIndexWrite("other", "{}")).getFirst().seqNo();
+
+        assertThat(slow).isNotDone();
+        assertThat(otherSeqNo)
+                .isPositive()
+                .isLessThan(home.awaitResponse(slow).results().getFirst().seqNo());
+    }
+
+    @Property(tries = 5)
+    void keepsTheOrderOfARequestWithSlowItems(@ForAll long seed) {
+        home = new SimulatedHome(seed, Map.of());
+        home.createIndex(Writes.INDEX_NAME, TRIGRAM_DEFINITION);
+        home.write(Writes.createIndexWrite("a", "{}"));
+        List<CompletableFuture<WriteResponse>> responses = new ArrayList<>();
+        for (int request = 0; request < 2; request++) {
+            List<WriteOperation> operations = new ArrayList<>();
+            for (int index = 0; index < 60; index++) {
+                String source = "{'t': '" + (home.simulation.getRandom().nextInt(20) == 0 ? SLOW_TEXT : "coat") + "'}";
+                operations.add(
+                        index % 2 == 0
+                                ? Writes.createIndexWrite("a", source)
+                                : Writes.createUpdate("a", "{'detect_noop': false, 'doc': " + source + "}"));
+            }
+            responses.add(home.send(new WriteRequest(operations)));
+        }
+
+        Set<Long> versions = new HashSet<>();
+        for (var response : responses) {
+            List<Long> requestVersions = home.awaitResponse(response).results().stream()
+                    .map(WriteResult::version)
+                    .toList();
+            assertThat(requestVersions).isSorted();
+            versions.addAll(requestVersions);
+        }
+        assertThat(versions).hasSize(120).allMatch(version -> version >= 2 && version <= 121);
+    }
+
+    @Test
+    void failsOnlyTheWriteThatOverflowsTheStack() {
+        home.createIndex(Writes.INDEX_NAME, """
+                {'settings': {'analysis': {'char_filter.p': {'type': 'pattern_replace', 'pattern': '\\\\R+'},
+                                           'analyzer.default': {'tokenizer': 'standard', 'char_filter': 'p'}}},
+                 'mappings': {'properties': {'t': {'type': 'text'}}}}""");
+
+        assertThat(home.write(
+                        Writes.createIndexWrite("a", "{'t': '" + "\\r\\n\\n".repeat(150_000) + "'}"),
+                        Writes.createIndexWrite("b", "{'t': 'coat'}")))
+                .extracting(WriteResult::getHttpStatus)
+                .containsExactly(400, 201);
+    }
+
+    @Test
+    void fitsTheErrorsOfABulkIntoOneEntry() {
+        home.createIndex(Writes.INDEX_NAME, "{'mappings': {'dynamic': 'strict'}}");
+        List<WriteOperation> operations = new ArrayList<>(
+                Collections.nCopies(500, Writes.createIndexWrite("a", "{'" + "n".repeat(40_000) + "': 1}")));
+        operations.add(Writes.createIndexWrite("a", "{}"));
+
+        List<WriteResult> results = home.call(new WriteRequest(operations)).results();
+
+        assertThat(results.getFirst().error().reason()).hasSizeLessThan(1100).endsWith("is not allowed");
+        assertThat(results.getLast().getHttpStatus()).isEqualTo(201);
+    }
+}
