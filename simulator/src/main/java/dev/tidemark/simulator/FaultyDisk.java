@@ -4,14 +4,19 @@ import dev.tidemark.core.runtime.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /** A simulated disk that can be full: a write then stores half of its bytes and fails. */
 public final class FaultyDisk implements Disk {
     private final SimulatedDisk delegate;
+    private final Map<String, Long> unwrittenPositions = new HashMap<>();
     private boolean full;
     private long appendedBytes;
+    private LongPredicate isReadFailing = _ -> false;
 
     public FaultyDisk(SimulatedDisk delegate) {
         this.delegate = delegate;
@@ -27,6 +32,16 @@ public final class FaultyDisk implements Disk {
 
     public void setFull(boolean full) {
         this.full = full;
+    }
+
+    /** Makes each read of an {@link AppendFile} fail for whose position {@code predicate} holds. */
+    public void setReadFailures(LongPredicate predicate) {
+        isReadFailing = predicate;
+    }
+
+    /** Models a failed sync: the bytes of file {@code name} from {@code position} on are only in the page cache. */
+    public void setUnwrittenTail(String name, long position) {
+        unwrittenPositions.put(name, position);
     }
 
     public List<String> listSegments() {
@@ -51,6 +66,9 @@ public final class FaultyDisk implements Disk {
 
             @Override
             public byte[] read(long position, int length) {
+                if (isReadFailing.test(position)) {
+                    throw new UncheckedIOException(new IOException("Input/output error"));
+                }
                 return file.read(position, length);
             }
 
@@ -62,6 +80,12 @@ public final class FaultyDisk implements Disk {
             @Override
             public void sync() {
                 file.sync();
+            }
+
+            @Override
+            public void syncAndDiscardCache() {
+                sync();
+                Optional.ofNullable(unwrittenPositions.remove(name)).ifPresent(file::truncate);
             }
 
             @Override

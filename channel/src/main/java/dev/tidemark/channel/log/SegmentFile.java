@@ -5,10 +5,13 @@ import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.StateFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +21,13 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentFile {
     static final String FILE_SUFFIX = ".segment";
+    /**
+     * How long a starting node repeats a failed read before it takes the error for a bad sector. The peers may be starting
+     * with the same error, and home may be unreachable.
+     */
+    static final Duration STARTUP_READ_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration READ_RETRY_DELAY = Duration.ofMillis(100);
     private static final Logger LOG = LoggerFactory.getLogger(SegmentFile.class);
     private static final int INDEX_FORMAT_VERSION = 1;
     private static final int INDEX_INTERVAL_BYTES = 64 << 10;
@@ -81,7 +91,10 @@ final class SegmentFile {
     /** Opens the file with an empty index, or deletes it if its header is corrupt. */
     static Optional<SegmentFile> openFile(Disk disk, String name, long nowNanos) {
         Disk.AppendFile file = disk.openFile(name);
-        ByteBuffer block = readBlock(file, 0, file.getSize(), HEADER_READ_BYTES);
+        ByteBuffer block = readWithRetries(
+                disk.describeFile(name),
+                STARTUP_READ_TIMEOUT,
+                () -> readBlock(file, 0, file.getSize(), HEADER_READ_BYTES));
         ByteBuffer header = SegmentCodec.readEntry(block);
         if (header == null) {
             LOG.error("corrupt file {}: invalid header; deleting it", disk.describeFile(name));
@@ -131,7 +144,7 @@ final class SegmentFile {
         } catch (StateFile.CorruptFileException e) {
             LOG.warn("{}; rebuilding it", e.getMessage());
         }
-        scanFile();
+        scanFile(STARTUP_READ_TIMEOUT);
     }
 
     void saveIndex() {
@@ -141,12 +154,17 @@ final class SegmentFile {
         }
     }
 
-    /** Rebuilds the index, truncates the file at its first invalid entry, and returns the point at its end. */
-    StartPoint scanFile() {
+    /**
+     * Rebuilds the index, truncates the file at its first entry that is invalid, or unreadable for {@code readTimeout}, and
+     * returns the point at its end.
+     */
+    StartPoint scanFile(Duration readTimeout) {
+        // A killed process, or a failed sync, leaves bytes that are readable but not durable.
+        file.syncAndDiscardCache();
         Index scanned = Index.createEmpty(index.entries().getFirst());
         StartPoint end = start;
         while (scanned.sizeBytes() < file.getSize()) {
-            List<Batch> batches = readValidBatches(scanned.sizeBytes(), file.getSize());
+            List<Batch> batches = readValidBatches(scanned.sizeBytes(), file.getSize(), readTimeout);
             if (batches.isEmpty()) {
                 LOG.warn(
                         "corrupt or torn file {}: invalid entry at offset {}; discarding its records after seqNo {}",
@@ -154,14 +172,13 @@ final class SegmentFile {
                         scanned.sizeBytes(),
                         scanned.lastSeqNo());
                 file.truncate(scanned.sizeBytes());
+                file.sync();
             }
             scanned = scanned.addBatches(batches);
             for (Batch batch : batches) {
                 end = end.advancePast(batch);
             }
         }
-        // A killed process leaves bytes that are readable but not yet durable.
-        file.sync();
         index = scanned;
         indexSaved = false;
         suspect = false;
@@ -187,7 +204,7 @@ final class SegmentFile {
                 .orElseThrow()
                 .offset();
         while (offset < snapshot.sizeBytes()) {
-            List<Batch> batches = readValidBatches(offset, snapshot.sizeBytes());
+            List<Batch> batches = readValidBatches(offset, snapshot.sizeBytes(), Duration.ZERO);
             if (batches.isEmpty()) {
                 suspect = true;
                 break;
@@ -212,17 +229,30 @@ final class SegmentFile {
         disk.deleteFile(name);
     }
 
-    private List<Batch> readValidBatches(long offset, long endOffset) {
+    private List<Batch> readValidBatches(long offset, long endOffset, Duration readTimeout) {
         List<Batch> batches = new ArrayList<>();
-        try {
-            ByteBuffer block = readBlock(file, offset, endOffset, READ_BYTES);
-            for (ByteBuffer body = SegmentCodec.readEntry(block); body != null; body = SegmentCodec.readEntry(block)) {
-                batches.add(SegmentCodec.decodeBatch(body));
-            }
-        } catch (UncheckedIOException e) {
-            LOG.warn("cannot read {} at offset {}: {}", disk.describeFile(name), offset, e.getMessage());
+        ByteBuffer block = readWithRetries(
+                disk.describeFile(name), readTimeout, () -> readBlock(file, offset, endOffset, READ_BYTES));
+        for (ByteBuffer body = SegmentCodec.readEntry(block); body != null; body = SegmentCodec.readEntry(block)) {
+            batches.add(SegmentCodec.decodeBatch(body));
         }
         return batches;
+    }
+
+    /** Returns the result of {@code read}, or no bytes if it fails for {@code timeout}. */
+    private static ByteBuffer readWithRetries(String path, Duration timeout, Supplier<ByteBuffer> read) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return read.get();
+            } catch (UncheckedIOException e) {
+                if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+                    LOG.warn("cannot read {}: {}", path, e.getMessage());
+                    return ByteBuffer.allocate(0);
+                }
+                LockSupport.parkNanos(READ_RETRY_DELAY.toNanos());
+            }
+        }
     }
 
     /** Reads {@code length} bytes, or the whole first entry if that is longer, but not past {@code endOffset}. */

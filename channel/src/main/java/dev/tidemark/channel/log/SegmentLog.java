@@ -52,7 +52,7 @@ public final class SegmentLog implements AutoCloseable {
     private final NavigableMap<Long, Batch> tail = new TreeMap<>();
 
     private final List<SegmentStore.Write> pendingWrites = new ArrayList<>();
-    private CompletableFuture<Void> nextFlush = new CompletableFuture<>();
+    private final List<CompletableFuture<Void>> pendingSyncs = new ArrayList<>();
     private Consumer<Checkpoint> syncListener = _ -> {};
     private LongSupplier retentionFloor = () -> Long.MAX_VALUE;
     private List<SeqNoRange> storedRanges;
@@ -159,7 +159,8 @@ public final class SegmentLog implements AutoCloseable {
 
     /** Completes on the event loop once everything appended so far is durable. Waits while the disk fails. */
     public CompletableFuture<Void> sync() {
-        CompletableFuture<Void> result = nextFlush.copy();
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        pendingSyncs.add(result);
         requestFlush();
         return result;
     }
@@ -255,8 +256,7 @@ public final class SegmentLog implements AutoCloseable {
         StartPoint end = partial
                 ? Objects.requireNonNull(pendingWrites.get(writes.size()).start())
                 : head;
-        CompletableFuture<Void> flush = partial ? new CompletableFuture<>() : nextFlush;
-        nextFlush = partial ? nextFlush : new CompletableFuture<>();
+        int syncCount = partial ? 0 : pendingSyncs.size();
         long floorSeqNo = retentionFloor.getAsLong();
         diskExecutor.execute(() -> {
             try {
@@ -270,9 +270,9 @@ public final class SegmentLog implements AutoCloseable {
                     store.applyWrites(writes, loop.getNanoTime());
                 }
                 List<SeqNoRange> ranges = mergeRanges(store.listRanges());
-                loop.execute(() -> finishFlush(writes.size(), end, ranges, flush));
+                loop.execute(() -> finishFlush(writes.size(), end, ranges, syncCount));
             } catch (UncheckedIOException e) {
-                loop.execute(() -> failFlush(e, flush));
+                loop.execute(() -> failFlush(e));
             }
         });
     }
@@ -292,7 +292,7 @@ public final class SegmentLog implements AutoCloseable {
         return writeCount;
     }
 
-    private void finishFlush(int writeCount, StartPoint end, List<SeqNoRange> ranges, CompletableFuture<Void> flush) {
+    private void finishFlush(int writeCount, StartPoint end, List<SeqNoRange> ranges, int syncCount) {
         if (failing) {
             LOG.info("the segment log is writable again, and synced through seqNo {}", end.afterSeqNo());
         }
@@ -304,6 +304,8 @@ public final class SegmentLog implements AutoCloseable {
             unsyncedBytes -= batch == null ? 0 : batch.payload().length;
         }
         written.clear();
+        List<CompletableFuture<Void>> completedSyncs = List.copyOf(pendingSyncs.subList(0, syncCount));
+        pendingSyncs.subList(0, syncCount).clear();
         boolean tickAdvanced =
                 !end.checkpoint().tick().equals(synced.checkpoint().tick());
         synced = end;
@@ -312,19 +314,18 @@ public final class SegmentLog implements AutoCloseable {
         if (tickAdvanced) {
             syncListener.accept(end.checkpoint());
         }
-        flush.complete(null);
+        completedSyncs.forEach(sync -> sync.complete(null));
         if (flushRequested) {
             startFlush();
         }
     }
 
-    private void failFlush(UncheckedIOException failure, CompletableFuture<Void> flush) {
+    private void failFlush(UncheckedIOException failure) {
         if (!failing) {
             LOG.error("cannot write the segment log; retrying: {}", failure.getMessage());
         }
         flushing = false;
         failing = true;
-        nextFlush.thenRun(() -> flush.complete(null));
     }
 
     /**

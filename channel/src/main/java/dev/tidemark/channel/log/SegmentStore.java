@@ -4,6 +4,7 @@ import dev.tidemark.channel.ChannelSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.Disk;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -57,7 +58,7 @@ final class SegmentStore {
             return Optional.empty();
         }
         listSealedSegments().forEach(SegmentFile::loadIndex);
-        return Optional.of(segments.lastEntry().getValue().scanFile());
+        return Optional.of(segments.lastEntry().getValue().scanFile(SegmentFile.STARTUP_READ_TIMEOUT));
     }
 
     /** Applies {@code writes} durably. After a failure, call it again with the same writes first. */
@@ -129,7 +130,7 @@ final class SegmentStore {
 
     /** Truncates each segment on which a read has failed to its valid prefix. */
     void scanSuspectSegments() {
-        segments.values().stream().filter(SegmentFile::isSuspect).forEach(SegmentFile::scanFile);
+        segments.values().stream().filter(SegmentFile::isSuspect).forEach(segment -> segment.scanFile(Duration.ZERO));
     }
 
     List<Batch> readBatches(long afterSeqNo) {

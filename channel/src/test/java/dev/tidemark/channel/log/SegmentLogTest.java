@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -119,6 +120,40 @@ class SegmentLogTest {
         assertThat(sync).isCompleted();
         SegmentLog reopened = openLog(disk.getDelegate().copyAfterPowerLoss(simulation.getRandom()), "1mb");
         assertReadsHistory(reopened, 0, history.getHeadSeqNo());
+    }
+
+    @Test
+    void completesASyncAfterHoursOfFailedWrites() {
+        SegmentLog log = openLog(disk, "1mb");
+        appendDocuments(log, 1, 100);
+        disk.setFull(true);
+        log.append(history.addDocuments(1, 10, true));
+        CompletableFuture<Void> sync = log.sync();
+        simulation.runFor(Duration.ofHours(6));
+        disk.setFull(false);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(sync).isCompleted();
+    }
+
+    @Test
+    void keepsItsRecordsThroughATransientReadErrorAtTheStart() {
+        appendDocuments(openLog(disk, "1mb"), 10, 100);
+        AtomicInteger readCount = new AtomicInteger();
+        disk.setReadFailures(position -> position > 0 && readCount.incrementAndGet() <= 2);
+        SegmentLog reopened = openLog(disk, "1mb");
+        assertThat(reopened.getHeadSeqNo()).isEqualTo(history.getHeadSeqNo());
+        assertReadsHistory(reopened, 0, history.getHeadSeqNo());
+    }
+
+    @Test
+    void recoversNoRecordThatOnlyThePageCacheHolds() {
+        SegmentLog log = openLog(disk, "16mb");
+        appendDocuments(log, 10, 100);
+        long durableSeqNo = history.getHeadSeqNo();
+        String name = disk.listSegments().getLast();
+        disk.setUnwrittenTail(name, disk.openFile(name).getSize());
+        appendDocuments(log, 10, 100);
+        assertThat(openLog(disk, "16mb").getSyncedSeqNo()).isEqualTo(durableSeqNo);
     }
 
     @Test

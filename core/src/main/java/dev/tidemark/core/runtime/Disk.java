@@ -21,6 +21,14 @@ public interface Disk {
 
         void sync();
 
+        /**
+         * Syncs, and makes later reads return what the device holds. After a failed sync, also by an earlier process, Linux
+         * keeps the unwritten bytes readable, and another sync succeeds without writing them.
+         */
+        default void syncAndDiscardCache() {
+            sync();
+        }
+
         @Override
         void close();
     }
@@ -33,6 +41,7 @@ public interface Disk {
 
     void deleteFile(String name);
 
+    /** Returns empty only if the file does not exist, never because of an I/O error. */
     Optional<byte[]> readFile(String name);
 
     /** Replaces the contents of the file atomically and durably. */

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -27,7 +29,7 @@ public final class FileDisk implements Disk {
         this.directory = directory.toAbsolutePath();
         runIo(this.directory, () -> {
             Files.createDirectories(this.directory);
-            IOUtils.fsync(this.directory.resolve(".."), true);
+            syncDirectory(this.directory.resolve(".."));
         });
     }
 
@@ -39,7 +41,7 @@ public final class FileDisk implements Disk {
             FileChannel channel = FileChannel.open(
                     path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
             if (created) {
-                IOUtils.fsync(directory, true);
+                syncDirectory(directory);
             }
             return new ChannelFile(path, channel, channel.size());
         });
@@ -62,14 +64,31 @@ public final class FileDisk implements Disk {
         Path path = directory.resolve(name);
         runIo(path, () -> {
             Files.deleteIfExists(path);
-            IOUtils.fsync(directory, true);
+            syncDirectory(directory);
         });
     }
 
     @Override
     public Optional<byte[]> readFile(String name) {
         Path path = directory.resolve(name);
-        return Files.exists(path) ? Optional.of(callIo(path, () -> Files.readAllBytes(path))) : Optional.empty();
+        return callIo(path, () -> {
+            try {
+                return Optional.of(readAllBytes(path));
+            } catch (NoSuchFileException _) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    /** Returns the contents of {@code path}. Throws {@link UnreadableFileException} if it opens, but a read fails. */
+    public static byte[] readAllBytes(Path path) throws IOException {
+        try {
+            return Files.readAllBytes(path);
+        } catch (FileSystemException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new UnreadableFileException(path.toString(), e);
+        }
     }
 
     @Override
@@ -79,13 +98,20 @@ public final class FileDisk implements Disk {
             Files.write(temporaryPath, contents);
             IOUtils.fsync(temporaryPath, false);
             Files.move(temporaryPath, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-            IOUtils.fsync(directory, true);
+            syncDirectory(directory);
         });
     }
 
     @Override
     public String describeFile(String name) {
         return directory.resolve(name).toString();
+    }
+
+    /** Makes the entries of {@code directory} durable. Lucene's {@code IOUtils.fsync} ignores a failure on a directory. */
+    public static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
     }
 
     private static <T> T callIo(Path path, IOSupplier<T> operation) {
@@ -148,6 +174,12 @@ public final class FileDisk implements Disk {
         @Override
         public void sync() {
             runIo(path, () -> channel.force(false));
+        }
+
+        @Override
+        public void syncAndDiscardCache() {
+            sync();
+            runIo(path, () -> PageCache.evictFile(path));
         }
 
         @Override
