@@ -5,7 +5,9 @@
  * answered two consecutive rounds of status requests, and then obeys two floors: the highest term and the best log
  * that it heard.
  * With WITNESS, a node also records its promises in memory that outlives its process (MemberWitness). A restart may
- * lose that record, but never rolls it back. A node that still has it may take it as its floors, and hear nobody.
+ * lose that record, but never rolls it back. A node that still has it takes it as its floors, and need hear nobody.
+ * Later rounds never lower its log floor below the entries that it has itself acknowledged or committed.
+ * With NO_REBOOTS no witness is lost. Safety then holds for any LOSSES, and with LOSSES=0 any majority elects a leader.
  * With MOVES, node 0 may restart on either of two machines, each with its own witness. A witness then needs answers
  * from a majority, none of which knows a later incarnation number (MemberIncarnations). A node without a valid witness
  * takes the next number after one complete round, and every member stores it in the two rounds that follow.
@@ -38,6 +40,8 @@
  *   NO_WITNESS_APPEND      the witness omits acknowledged entries
  *   NO_WITNESS_COMMIT      the witness omits the entries that the node commits as leader
  *   NO_WITNESS_FLOORS      a new witness omits the floors from the rounds
+ *   ROUNDS_OVER_WITNESS    complete rounds replace the floors of a valid witness
+ *   FIXED_WITNESS_FLOOR    later rounds do not lower a log floor that the witness took from earlier rounds
  *   NO_INCARNATION         a witness is valid whatever its incarnation number
  *   NO_WITNESS_MAJORITY    a node compares the incarnation number of its witness with its own disk only
  */
@@ -84,7 +88,7 @@ byte heard[N], heard_voting[N], best_heard[N];
 bool second_round[N];
 
 /* In the witness. */
-byte witness_term[N], witness_log[N];
+byte witness_term[N], witness_log[N], confirmed_log[N];
 bool witness_lost[N];
 
 #ifdef MOVES
@@ -92,7 +96,7 @@ bool witness_lost[N];
 byte stored_incarnation[N], witness_incarnation, new_incarnation;
 
 /* The witness of node 0 on the machine where it does not run. */
-byte other_term, other_log, other_incarnation;
+byte other_term, other_log, other_confirmed_log, other_incarnation;
 bool other_lost = true;
 #define SWAP(a, b) i = a; a = b; b = i
 #ifdef NO_INCARNATION
@@ -114,7 +118,7 @@ bool other_lost = true;
 /* History, as sets of terms: the entries of each leader's log, and the terms that committed their entry. */
 byte entries[TERMS + 1], previous_term[TERMS + 1], committed;
 byte restart_count, loss_count;
-hidden byte i, j, best, supporters, electable, floor[N];
+hidden byte i, j, live_nodes, best, supporters, electable, floor[N];
 
 #ifdef NO_VOTE_TERM_FLOOR
 #define TERM_FLOOR_ALLOWS_VOTE(n, t) true
@@ -166,18 +170,32 @@ hidden byte i, j, best, supporters, electable, floor[N];
 #define IS_ROUND_COMPLETE(n) ((heard[n] | BIT(n)) == EVERY_NODE)
 #endif
 
+#if !defined(WITNESS) || defined(ROUNDS_OVER_WITNESS)
+#define PREFERS_WITNESS(n) false
+#define MIN_LOG_FLOOR(n) 0
+#elif defined(FIXED_WITNESS_FLOOR)
+#define PREFERS_WITNESS(n) IS_WITNESS_VALID(n)
+#define MIN_LOG_FLOOR(n) witness_log[n]
+#else
+#define PREFERS_WITNESS(n) IS_WITNESS_VALID(n)
+#define MIN_LOG_FLOOR(n) confirmed_log[n]
+#endif
+#define LOWERED_FLOOR(n, current, reported) MAX(MIN(current, reported), MIN(current, MIN_LOG_FLOOR(n)))
+
+#define CONFIRM_LOG(n) \
+  witness_log[n] = MAX(witness_log[n], last_term[n]); confirmed_log[n] = MAX(confirmed_log[n], last_term[n])
 #if defined(WITNESS) && !defined(NO_WITNESS_TERM)
 #define WITNESS_TERM(n) witness_term[n] = MAX(witness_term[n], term[n])
 #else
 #define WITNESS_TERM(n) skip
 #endif
 #if defined(WITNESS) && !defined(NO_WITNESS_APPEND)
-#define WITNESS_APPEND(n) witness_log[n] = MAX(witness_log[n], last_term[n])
+#define WITNESS_APPEND(n) CONFIRM_LOG(n)
 #else
 #define WITNESS_APPEND(n) skip
 #endif
 #if defined(WITNESS) && !defined(NO_WITNESS_COMMIT)
-#define WITNESS_COMMIT(n) witness_log[n] = MAX(witness_log[n], last_term[n])
+#define WITNESS_COMMIT(n) CONFIRM_LOG(n)
 #else
 #define WITNESS_COMMIT(n) skip
 #endif
@@ -271,23 +289,29 @@ proctype Node(byte n) {
        heard[n] = 0; heard_voting[n] = 0; second_round[n] = true
      }
   :: d_step {
-       IS_LAST_ROUND(n) && (role[n] == RECOVERING || REFRESHES(n)) && IS_ROUND_COMPLETE(n) && !NEEDS_INCARNATION(n) ->
+       IS_LAST_ROUND(n) && ((role[n] == RECOVERING && !PREFERS_WITNESS(n)) || REFRESHES(n)) &&
+           IS_ROUND_COMPLETE(n) && !NEEDS_INCARNATION(n) ->
        if
        :: role[n] == RECOVERING ->
           term_floor[n] = MAX(term_floor[n], term[n]);
           log_floor[n] = MAX(best_heard[n], last_term[n]);
           WITNESS_FLOORS(n);
-          witness_lost[n] = false;
+          witness_lost[n] = false; confirmed_log[n] = 0;
 #ifdef MOVES
           witness_incarnation = (n == 0 -> stored_incarnation[0] : witness_incarnation);
 #endif
           role[n] = FOLLOWER
-       :: else -> log_floor[n] = MIN(log_floor[n], best_heard[n])
+       :: else -> log_floor[n] = LOWERED_FLOOR(n, log_floor[n], best_heard[n])
        fi;
        clear_round(n)
      }
 #ifdef WITNESS
-  :: d_step { role[n] == RECOVERING -> witness_lost[n] = true; witness_term[n] = 0; witness_log[n] = 0 }
+#ifndef NO_REBOOTS
+  :: d_step {
+       role[n] == RECOVERING ->
+       witness_lost[n] = true; witness_term[n] = 0; witness_log[n] = 0; confirmed_log[n] = 0
+     }
+#endif
   :: d_step {
        role[n] == RECOVERING && MAY_USE_WITNESS(n) ->
        term_floor[n] = witness_term[n]; log_floor[n] = witness_log[n]; role[n] = FOLLOWER;
@@ -297,7 +321,7 @@ proctype Node(byte n) {
 #ifdef MOVES
   :: d_step {
        n == 0 && role[0] == RECOVERING && heard[0] == 0 && !second_round[0] && new_incarnation == 0 ->
-       SWAP(witness_term[0], other_term); SWAP(witness_log[0], other_log);
+       SWAP(witness_term[0], other_term); SWAP(witness_log[0], other_log); SWAP(confirmed_log[0], other_confirmed_log);
        SWAP(witness_lost[0], other_lost); SWAP(witness_incarnation, other_incarnation)
      }
   :: d_step {
@@ -345,6 +369,19 @@ proctype Link(byte n; byte p) {
   od
 }
 
+/* If nodes is a majority, one of them can win an election among them, under the log floors in floor. */
+inline assert_electable(nodes) {
+  electable = false;
+  for (i : 0 .. N - 1) {
+    supporters = 0;
+    for (j : 0 .. N - 1) {
+      supporters = supporters | (role[j] != RETIRED && last_term[i] >= MAX(last_term[j], floor[j]) -> BIT(j) : 0)
+    }
+    electable = electable || ((supporters & nodes & BIT(i)) && IS_MAJORITY(supporters & nodes))
+  }
+  assert(electable || !IS_MAJORITY(nodes))
+}
+
 /* Progress: without further faults, every node completes its rounds, and some node then wins a new term. */
 proctype Progress() {
   do
@@ -353,17 +390,19 @@ proctype Progress() {
        for (i : 0 .. N - 1) { best = MAX(best, REPORTED_LOG(i)) }
        for (i : 0 .. N - 1) {
          for (j : 0 .. N - 1) { assert(role[i] != RECOVERING || i == j || ANSWERS(j)) }
-         floor[i] = (role[i] == RECOVERING -> best : (REFRESHES(i) -> MIN(log_floor[i], best) : log_floor[i]))
+         if
+         :: role[i] == RECOVERING -> floor[i] = (PREFERS_WITNESS(i) -> LOWERED_FLOOR(i, witness_log[i], best) : best)
+         :: else -> floor[i] = (REFRESHES(i) -> LOWERED_FLOOR(i, log_floor[i], best) : log_floor[i])
+         fi
        }
-       electable = false;
-       for (i : 0 .. N - 1) {
-         supporters = 0;
-         for (j : 0 .. N - 1) {
-           supporters = supporters | (role[j] != RETIRED && last_term[i] >= MAX(last_term[j], floor[j]) -> BIT(j) : 0)
-         }
-         electable = electable || ((supporters & BIT(i)) && IS_MAJORITY(supporters))
-       }
-       assert(electable)
+#if 2 * LOSSES < N
+       assert_electable(EVERY_NODE);
+#endif
+#if defined(NO_REBOOTS) && LOSSES == 0
+       for (i : 0 .. N - 1) { floor[i] = (role[i] == RECOVERING -> witness_log[i] : log_floor[i]) }
+       for (live_nodes : 1 .. EVERY_NODE) { assert_electable(live_nodes) }
+#endif
+       skip
      }
   od
 }

@@ -13,10 +13,12 @@ import dev.tidemark.home.sequencer.LogEntry;
 import dev.tidemark.home.sequencer.ProposedRecords;
 import dev.tidemark.home.store.AppliedState;
 import dev.tidemark.home.store.DocumentStore;
+import dev.tidemark.home.store.StoreCheckpoint;
 import dev.tidemark.home.store.StoreUpdate;
 import dev.tidemark.home.store.StoreWriter;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -174,6 +176,16 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
             LockSupport.parkNanos(STORE_POLL_INTERVAL.toNanos());
         }
         store.createCheckpoint(directory);
+    }
+
+    @Override
+    public LogPosition verifyCheckpoint(Path directory) throws IOException {
+        return StoreCheckpoint.verifyCheckpoint(directory).position();
+    }
+
+    @Override
+    public long getStoredBytes() {
+        return store.getTableBytes();
     }
 
     @Override

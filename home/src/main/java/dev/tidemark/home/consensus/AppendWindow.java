@@ -15,6 +15,10 @@ final class AppendWindow {
     private boolean probing = true;
     private long sentCallId = -1;
     private long answeredCallId = -1;
+
+    /** Every later request is a probe. A slow follower accepts one only after further ones have been sent. */
+    private long lastPipelinedCallId = -1;
+
     private long lastActivityNanos;
 
     synchronized boolean isProbing() {
@@ -27,6 +31,7 @@ final class AppendWindow {
 
     synchronized void startProbing() {
         probing = true;
+        lastPipelinedCallId = sentCallId;
     }
 
     /** Records a request that has entries. */
@@ -39,6 +44,6 @@ final class AppendWindow {
     synchronized void recordReply(long callId, boolean accepted, long nowNanos) {
         answeredCallId = Math.max(answeredCallId, callId);
         lastActivityNanos = nowNanos;
-        probing &= !(accepted && callId == sentCallId);
+        probing &= !(accepted && callId > lastPipelinedCallId);
     }
 }

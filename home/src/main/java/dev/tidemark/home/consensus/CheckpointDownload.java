@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus;
 
+import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.home.api.CheckpointProtocol;
 import dev.tidemark.home.api.CheckpointProtocol.Chunk;
 import dev.tidemark.home.api.CheckpointProtocol.FileEntry;
@@ -21,6 +22,19 @@ import org.apache.lucene.util.IOUtils;
 
 /** Copies a checkpoint from {@code reader} and blocks meanwhile. {@code reader} must allow concurrent reads. */
 public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCancelled) {
+    /** The disk has too little free space for the copy. */
+    static final class InsufficientSpaceException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        /** Not positive if only the reserve is missing. */
+        final long missingBytes;
+
+        InsufficientSpaceException(String message, long missingBytes) {
+            super(message);
+            this.missingBytes = missingBytes;
+        }
+    }
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final int CHUNK_ATTEMPT_COUNT = 5;
     private static final int MAX_PENDING_CHUNK_COUNT = 4;
@@ -30,6 +44,11 @@ public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCanc
 
     /** Replaces {@code directory} with the synced copy, and returns its size in bytes. */
     public long copyCheckpoint(Path directory) throws IOException {
+        return copyCheckpoint(directory, 0);
+    }
+
+    /** Also fails if less than {@code reservedBytes} would remain free. */
+    long copyCheckpoint(Path directory, long reservedBytes) throws IOException {
         IOUtils.rm(directory);
         Files.createDirectories(directory);
         Manifest manifest = reader.createCheckpoint();
@@ -37,14 +56,16 @@ public record CheckpointDownload(CheckpointReader reader, BooleanSupplier isCanc
             long byteCount =
                     manifest.files().stream().mapToLong(FileEntry::byteCount).sum();
             long usableBytes = Files.getFileStore(directory).getUsableSpace();
-            if (byteCount > usableBytes) {
-                throw new IOException("the checkpoint has " + byteCount + " bytes, but the disk of " + directory
-                        + " has " + usableBytes + " free");
+            if (byteCount + reservedBytes > usableBytes) {
+                throw new InsufficientSpaceException(
+                        "the checkpoint has " + byteCount + " bytes, but the disk of " + directory + " has "
+                                + usableBytes + " free",
+                        byteCount - usableBytes);
             }
             for (int fileIndex = 0; fileIndex < manifest.files().size(); fileIndex++) {
                 copyFile(manifest, fileIndex, directory);
             }
-            IOUtils.fsync(directory, true);
+            FileDisk.syncDirectory(directory);
             return byteCount;
         } catch (IOException e) {
             IOUtils.rm(directory);

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -16,19 +17,29 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the gRPC connections to a member that answers the transport's heartbeats again. TCP doubles its
- * retransmission timeout during a partition, so the old ones would deliver nothing for up to as long again. Confined to the
- * loop.
+ * Replaces the gRPC connections to a member that answers the transport's heartbeats again, or that answers them but nothing
+ * on its Raft port. TCP doubles its retransmission timeout during a partition, so the old connections would deliver nothing
+ * for up to as long again. Confined to the loop.
  */
 final class ConnectionResetter {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionResetter.class);
     private static final long MIN_OUTAGE_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Covers two probes of {@link VoteConnections}. */
+    private static final long REPLY_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
     private final RaftServer.Division division;
     private final Map<RaftPeerId, Long> outageStartNanos = new HashMap<>();
+    private final Map<RaftPeerId, Long> replyDeadlineNanos = new ConcurrentHashMap<>();
+    private long lastCheckNanos = System.nanoTime();
 
     ConnectionResetter(RaftServer.Division division) {
         this.division = division;
+    }
+
+    /** Records a reply from the Raft port of {@code member}. Thread-safe. */
+    void recordReply(RaftPeerId member) {
+        replyDeadlineNanos.remove(member);
     }
 
     /** Call it periodically; {@code isResponsive} tests a node name. */
@@ -36,13 +47,20 @@ final class ConnectionResetter {
         long nowNanos = System.nanoTime();
         List<RaftPeerId> members = division.getRaftConf().getAllPeers().stream()
                 .map(RaftPeer::getId)
+                .filter(id -> !id.equals(division.getId()))
                 .toList();
         outageStartNanos.keySet().retainAll(members);
+        // This process sends no probes while it is paused.
+        replyDeadlineNanos.keySet().retainAll(nowNanos - lastCheckNanos < MIN_OUTAGE_NANOS ? members : List.of());
+        lastCheckNanos = nowNanos;
         for (RaftPeerId member : members) {
             if (!isResponsive.test(MemberId.parseId(member.toString()).node())) {
                 outageStartNanos.putIfAbsent(member, nowNanos);
             } else if (nowNanos - Objects.requireNonNullElse(outageStartNanos.remove(member), nowNanos)
-                    >= MIN_OUTAGE_NANOS) {
+                            >= MIN_OUTAGE_NANOS
+                    || nowNanos - replyDeadlineNanos.computeIfAbsent(member, _ -> nowNanos + REPLY_TIMEOUT_NANOS)
+                            >= 0) {
+                replyDeadlineNanos.remove(member);
                 Thread.startVirtualThread(() -> resetConnections(member));
             }
         }

@@ -22,6 +22,9 @@ final class FollowerAppender extends GrpcLogAppender {
 
         void onUnreadableEntry(RaftLogIOException failure);
 
+        /** Returns whether the leader must send nothing more in its term. */
+        boolean isTermAbandoned();
+
         /** A request is about to reveal the commit index. */
         void onRequestCreated();
     }
@@ -72,7 +75,9 @@ final class FollowerAppender extends GrpcLogAppender {
 
     @Override
     public long getWaitTimeMs() {
-        return window.isFull(System.nanoTime()) ? MAX_WAIT_MILLIS : Math.min(super.getWaitTimeMs(), MAX_WAIT_MILLIS);
+        return observer.isTermAbandoned() || window.isFull(System.nanoTime())
+                ? MAX_WAIT_MILLIS
+                : Math.min(super.getWaitTimeMs(), MAX_WAIT_MILLIS);
     }
 
     /**
@@ -113,7 +118,7 @@ final class FollowerAppender extends GrpcLogAppender {
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
         boolean windowFull = window.isFull(System.nanoTime());
-        if (windowFull && getHeartbeatWaitTimeMs() > 0) {
+        if (observer.isTermAbandoned() || (windowFull && getHeartbeatWaitTimeMs() > 0)) {
             return null;
         }
         AppendEntriesRequestProto request;

@@ -34,7 +34,11 @@ public final class GuardedRpcType implements RpcType {
     private static final String HOOKS_PARAMETER = "tidemark.hooks";
 
     /** What the transport needs from its member. {@code isSkippedVoter} tests a node name. */
-    record Hooks(MemberGuard guard, Predicate<String> isSkippedVoter, FollowerAppender.Observer appenderObserver) {
+    record Hooks(
+            MemberGuard guard,
+            Runnable onVoteRequested,
+            Predicate<String> isSkippedVoter,
+            FollowerAppender.Observer appenderObserver) {
         void addTo(Parameters parameters) {
             parameters.put(HOOKS_PARAMETER, this, Hooks.class);
         }
@@ -95,7 +99,9 @@ public final class GuardedRpcType implements RpcType {
                     return guard.appendEntries(server, request);
                 }
                 case RequestVoteRequestProto request -> {
-                    return guard.requestVote(server, request);
+                    return request.getCandidateTerm() == VoteConnections.PROBE_TERM
+                            ? RequestVoteReplyProto.getDefaultInstance()
+                            : guard.requestVote(server, request);
                 }
                 case InstallSnapshotRequestProto request -> guard.checkInstallSnapshot(request);
                 case StartLeaderElectionRequestProto request -> guard.checkRecipient(request.getServerRequest());
@@ -130,6 +136,7 @@ public final class GuardedRpcType implements RpcType {
         }
 
         private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+            hooks.onVoteRequested().run();
             hooks.guard().checkCandidate(request);
             RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
             // A candidate that is refused by one voter would wait a whole timeout for a paused one.

@@ -24,9 +24,13 @@ final class LeaderMaintenance {
     private final StateMachineDriver driver;
     private final MemberIncarnations incarnations;
     private final Duration majorityTimeout;
+    private final LeaderConnectivity connectivity;
     private CompletableFuture<?> resignation = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
     private long lastPollNanos;
+
+    /** The followers that more writers can reach, if this leader hands over for that reason. */
+    private List<String> successors = List.of();
 
     /** The nodes that no member listed in the last round of this term, during which no change was in progress. */
     private volatile Set<String> formerMembers = Set.of();
@@ -38,6 +42,7 @@ final class LeaderMaintenance {
         this.majorityTimeout =
                 context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(3);
         this.lastPollNanos = context.loop().getNanoTime();
+        this.connectivity = new LeaderConnectivity(lastPollNanos);
     }
 
     /** Thread-safe. */
@@ -63,7 +68,8 @@ final class LeaderMaintenance {
         formerMembers = Set.of();
         if (member.isLeader(lastLedTerm) && resignation.isDone()) {
             // The term accepts no more appends, so only an election lets writes continue.
-            resignation = member.resignLeadership();
+            resignation = member.resignLeadership(
+                    successors.isEmpty() ? context.getTopology().listLogNodes() : successors);
         }
     }
 
@@ -72,7 +78,7 @@ final class LeaderMaintenance {
         TermAppends led = driver.getLeaderTerm();
         if (led != null) {
             awaitCompletion(led.drainAppends());
-            awaitCompletion(member.resignLeadership());
+            awaitCompletion(member.resignLeadership(context.getTopology().listLogNodes()));
         }
     }
 
@@ -86,6 +92,15 @@ final class LeaderMaintenance {
                                     round.findAnswer(context.node().name()).isPresent()
                                             ? collectFormerMembers(topology, round)
                                             : Set.of();
+                            successors = connectivity.pollSuccessors(
+                                    context.node().name(), round, context.loop().getNanoTime());
+                            if (!successors.isEmpty()) {
+                                LOG.warn(
+                                        "handing over to one of {}, because of failed connections: {}",
+                                        successors,
+                                        round.outagesByNode());
+                                return drainAndEndTerm(led);
+                            }
                             return changeMembers(member, led, logNodes, round);
                         },
                         context.loop());
@@ -109,16 +124,20 @@ final class LeaderMaintenance {
         }
         if (!change.get().contains(member.getIdentity().id())) {
             // A successor removes this node sooner than an election after its removal would end.
-            return led.drainAppends()
-                    .handleAsync(
-                            (_, _) -> {
-                                driver.endLeadership(led);
-                                return false;
-                            },
-                            context.loop());
+            return drainAndEndTerm(led);
         }
         LOG.info("changing the members from {} to {}", members, change.get());
         return member.changeMembers(change.get());
+    }
+
+    private CompletableFuture<Boolean> drainAndEndTerm(TermAppends led) {
+        return led.drainAppends()
+                .handleAsync(
+                        (_, _) -> {
+                            driver.endLeadership(led);
+                            return false;
+                        },
+                        context.loop());
     }
 
     private static void awaitCompletion(CompletableFuture<?> future) {

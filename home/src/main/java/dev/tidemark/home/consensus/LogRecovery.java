@@ -19,15 +19,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides how a started log node may take part in Raft; {@code models/log_restart.pml} checks the rule. An old disk
- * looks like a current one, so the node has three safe choices:
+ * looks like a current one, so the node has three safe choices, of which it takes the first that is possible:
  *
  * <ul>
+ *   <li>Keep its member id, with the floors of its {@link MemberWitness}. A witness lacks the promises that the
+ *       member has made on another machine, so a majority must know no later {@linkplain MemberIncarnations incarnation}.
  *   <li>Keep its member id, after hearing from <em>every</em> member twice. Each vote and acknowledgement that it may have
  *       forgotten was given to one of them, so their terms and logs bound its promises. A majority does not: the
  *       candidate that holds a forgotten vote may be outside it.
  *   <li>Take a new id, which a working leader then swaps in. The old id has crashed for good, as Raft permits.
- *   <li>Keep its member id, with the floors of its {@link MemberWitness}. A witness lacks the promises that the
- *       member has made on another machine, so a majority must know no later {@linkplain MemberIncarnations incarnation}.
  * </ul>
  *
  * <p>Confined to the context's event loop.
@@ -54,10 +54,13 @@ final class LogRecovery {
     private final EventLoop loop;
     private final boolean forced;
     private final MemberIncarnations incarnations;
-    private final @Nullable Promises witness;
     private final long startNanos;
     private final Listener listener;
     private final Set<String> reportedNodes = new TreeSet<>();
+
+    /** Null once it is known to be invalid. */
+    private @Nullable Promises witness;
+
     private @Nullable Floors firstRoundFloors;
     private @Nullable Floors floors;
 
@@ -91,7 +94,7 @@ final class LogRecovery {
             boolean forced,
             @Nullable Promises witness,
             Listener listener) {
-        LogRecovery recovery = new LogRecovery(context, incarnations, forced, witness, listener);
+        LogRecovery recovery = new LogRecovery(context, incarnations, forced, forced ? null : witness, listener);
         recovery.startRound();
         return recovery;
     }
@@ -181,21 +184,25 @@ final class LogRecovery {
         reportedNodes.addAll(memberNodes);
         List<String> unresponsiveNodes = round.listUnresponsiveNodes(memberNodes);
 
-        if (!memberNodes.isEmpty() && unresponsiveNodes.isEmpty()) {
+        boolean complete = !memberNodes.isEmpty() && unresponsiveNodes.isEmpty();
+        Promises promises = floors == null
+                        && incarnation == incarnations.getNumber(context.node().name())
+                ? witness
+                : null;
+        if (promises != null && 2 * countAnswers(answers, memberNodes) > memberNodes.size()) {
+            if (complete || loop.getNanoTime() - startNanos >= WITNESS_DELAY.toNanos()) {
+                LOG.info("recovering from the witness");
+                floors = promises.floors();
+                listener.resumeMember(incarnation, floors);
+            }
+        } else if (promises != null) {
+            warnPeriodically("cannot vote before a majority of " + memberNodes + " answers with a usable log");
+        } else if (complete) {
             acceptCompleteRound(answers);
         } else if (floors != null) {
             LOG.debug("keeps the floors {}: {} did not answer", floors, unresponsiveNodes);
         } else if (leader.isPresent()) {
             joinLeader(leader.get(), true);
-        } else if (witness != null
-                && witness.incarnation()
-                        == incarnations.getNumber(context.node().name())
-                && loop.getNanoTime() - startNanos >= WITNESS_DELAY.toNanos()
-                && 2 * countAnswers(answers, memberNodes) > memberNodes.size()) {
-            LOG.info("recovering from the witness, because not every log node answers");
-            floors = witness.floors();
-            firstRoundFloors = null;
-            listener.resumeMember(incarnation, floors);
         } else if (forced && 2 * unresponsiveNodes.size() < memberNodes.size()) {
             LOG.warn(
                     "recovery is forced without an answer from {}; the local disk is assumed current",
@@ -219,6 +226,7 @@ final class LogRecovery {
                 && incarnation != incarnations.getNumber(context.node().name())) {
             // The next two rounds store the number on every member, which invalidates any witness on another machine.
             firstRoundFloors = null;
+            witness = null;
             try {
                 incarnation = incarnations.incrementNumber(context.node().name());
             } catch (UncheckedIOException e) {
@@ -229,6 +237,12 @@ final class LogRecovery {
         Floors reported = firstRoundFloors == null ? Floors.NONE : firstRoundFloors;
         for (MemberStatus answer : answers) {
             reported = reported.raiseTo(answer.term(), answer.lastPosition());
+        }
+        if (witness != null && witness.confirmedLog().compareTo(reported.log()) > 0) {
+            warnPeriodically("has confirmed the log through " + witness.confirmedLog() + ", but the best log ends at "
+                    + reported.log() + ", so it does not vote. Restore a current disk, or accept the loss of those"
+                    + " entries with the option --force-recovery");
+            reported = reported.raiseTo(0, witness.confirmedLog());
         }
         // In one round, a node can answer before it receives an entry or a vote, and the other holder after it has
         // lost its disk. The next round polls the first node again.

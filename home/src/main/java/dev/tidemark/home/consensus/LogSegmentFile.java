@@ -1,13 +1,14 @@
 package dev.tidemark.home.consensus;
 
+import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile.CorruptFileException;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -16,10 +17,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,24 +34,21 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
     private static final int MAX_SCAN_THREAD_COUNT = 6;
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
 
-    /** The valid prefix of a segment. */
-    private static final class Scan {
-        long nextIndex;
-        boolean containsDurablePosition;
+    /** Ratis takes any name that begins like that of an open segment for one. */
+    private static final String TEMPORARY_NAME = "segment.tmp";
 
-        @Nullable
-        String error;
+    boolean isOpen() {
+        return lastIndex == OPEN;
     }
 
     /** Returns the non-empty segments in {@code directory}, oldest first. */
     static List<LogSegmentFile> listSegments(Path directory) throws IOException {
         List<LogSegmentFile> segments = new ArrayList<>();
-        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
-            for (Path path : paths) {
+        try (Stream<Path> paths = Files.list(directory)) {
+            for (Path path : paths.toList()) {
                 Matcher name = NAME.matcher(String.valueOf(path.getFileName()));
-                // The length is 0 for a file that a running server has just renamed or purged.
-                long byteCount = path.toFile().length();
-                if (name.matches() && byteCount > 0) {
+                long byteCount = name.matches() ? readSize(path) : 0;
+                if (byteCount > 0) {
                     long lastIndex = name.group(2) == null ? OPEN : Long.parseLong(name.group(2));
                     segments.add(new LogSegmentFile(path, Long.parseLong(name.group(1)), lastIndex, byteCount));
                 }
@@ -63,15 +59,23 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
     }
 
     /**
-     * Verifies every entry, and deletes segments until the rest is a gapless log that continues {@code durable}.
+     * Verifies every entry in {@code directory}, and deletes segments until the rest is a gapless log that continues {@code
+     * durable}. The caller syncs the directory.
      *
-     * <p>A defect in the last, open segment is left for Ratis to truncate. A power loss can tear that segment on every
-     * node at once, so it must not make a node empty, and recovery tolerates a shortened log like any old disk.
+     * <p>The last, open segment is truncated at a defect. A power loss can tear that segment on every node at once, so it
+     * must not make a node empty, and recovery tolerates a shortened log like any old disk.
      *
-     * @throws CorruptFileException if any other entry after {@code durable} is unreadable
+     * @throws CorruptFileException if any other entry after {@code durable} is missing or invalid
      */
-    static void alignSegments(List<LogSegmentFile> segments, LogPosition durable) throws IOException {
-        List<Scan> scans = scanSegments(segments, durable);
+    static void alignSegments(Path directory, LogPosition durable) throws IOException {
+        // Ratis ignores a failed truncation and starts the next segment, so an empty one may follow another open one.
+        for (LogSegmentFile segment : listSegments(directory).reversed()) {
+            if (!segment.isOpen() || segment.rewriteValidPrefix()) {
+                break;
+            }
+        }
+        List<LogSegmentFile> segments = listSegments(directory);
+        List<SegmentScan> scans = scanSegments(segments, durable);
         int obsoleteCount = 0;
         long nextIndex = durable.index() + 1;
         boolean continuesDurable = false;
@@ -86,20 +90,18 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
                 obsoleteCount = i;
                 continuesDurable = segment.firstIndex == durable.index() + 1;
             }
-            Scan scan = scans.get(i);
-            nextIndex = scan.nextIndex;
-            continuesDurable |= scan.containsDurablePosition;
-            if (scan.error == null) {
+            SegmentScan scan = scans.get(i);
+            nextIndex = scan.nextIndex();
+            continuesDurable |= scan.containsDurablePosition();
+            String error = scan.error();
+            if (error == null) {
                 continue;
             }
-            if (segment.lastIndex <= durable.index()) {
-                LOG.warn("corrupt file {}: {}; the state includes it, so it is deleted", segment.path, scan.error);
-                obsoleteCount = i + 1;
-            } else if (segment.lastIndex == OPEN && i == segments.size() - 1) {
-                LOG.warn("torn or corrupt file {}: {}; truncated at index {}", segment.path, scan.error, nextIndex);
-            } else {
-                throw new CorruptFileException(segment.path.toString(), scan.error);
+            if (segment.lastIndex > durable.index()) {
+                throw new CorruptFileException(segment.path.toString(), error);
             }
+            LOG.warn("corrupt file {}: {}; the state includes it, so it is deleted", segment.path, error);
+            obsoleteCount = i + 1;
         }
         if (continuesDurable) {
             deleteSegments(segments.subList(0, obsoleteCount));
@@ -130,46 +132,57 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
     }
 
     /** In parallel, because a node that starts has idle cores, and falls further behind meanwhile. */
-    private static List<Scan> scanSegments(List<LogSegmentFile> segments, LogPosition durable) throws IOException {
-        List<Callable<Scan>> tasks = segments.stream()
-                .<Callable<Scan>>map(segment -> () -> segment.scanEntries(durable))
+    private static List<SegmentScan> scanSegments(List<LogSegmentFile> segments, LogPosition durable)
+            throws IOException {
+        List<Callable<SegmentScan>> tasks = segments.stream()
+                .<Callable<SegmentScan>>map(
+                        segment -> () -> SegmentScan.scanEntries(segment, FileDisk.readAllBytes(segment.path), durable))
                 .toList();
         try (ExecutorService threads = Executors.newFixedThreadPool(
                 Math.min(Runtime.getRuntime().availableProcessors(), MAX_SCAN_THREAD_COUNT))) {
-            List<Scan> scans = new ArrayList<>();
-            for (Future<Scan> scan : tasks.stream().map(threads::submit).toList()) {
+            List<SegmentScan> scans = new ArrayList<>();
+            for (Future<SegmentScan> scan : tasks.stream().map(threads::submit).toList()) {
                 scans.add(BlockingFutures.awaitResult(scan));
             }
             return scans;
         }
     }
 
-    private Scan scanEntries(LogPosition durable) throws IOException {
-        Scan scan = new Scan();
-        scan.nextIndex = firstIndex;
-        try {
-            LogSegment.readSegmentFile(
-                    path.toFile(),
-                    LogSegmentPath.matchLogSegment(path).getStartEnd(),
-                    RatisConfiguration.MAX_ENTRY_SIZE,
-                    CorruptionPolicy.EXCEPTION,
-                    null,
-                    entry -> {
-                        scan.nextIndex++;
-                        scan.containsDurablePosition |=
-                                entry.getIndex() == durable.index() && entry.getTerm() == durable.term();
-                    });
-            if (lastIndex != OPEN && scan.nextIndex != lastIndex + 1) {
-                scan.error = "the file ends before index " + scan.nextIndex;
-            }
-        } catch (FileNotFoundException | FileSystemException e) {
-            throw e;
-        } catch (IOException e) {
-            scan.error = e.toString();
-        } catch (IllegalStateException e) {
-            throw new CorruptFileException(path.toString(), "its indexes are not consecutive after " + scan.nextIndex);
+    /**
+     * Replaces this open segment with a synced copy of its valid entries, or deletes it and returns false if it has none.
+     * After a failed sync, Linux keeps the unwritten pages readable and marks them clean. Another sync of the same file
+     * would succeed without writing them, and every later entry would follow a hole.
+     */
+    private boolean rewriteValidPrefix() throws IOException {
+        byte[] bytes = FileDisk.readAllBytes(path);
+        SegmentScan scan = SegmentScan.scanEntries(this, bytes, LogPosition.NONE);
+        if (scan.error() != null) {
+            LOG.warn("torn or corrupt file {}: {}; truncated at index {}", path, scan.error(), scan.nextIndex());
         }
-        return scan;
+        if (scan.nextIndex() == firstIndex) {
+            Files.delete(path);
+            return false;
+        }
+        Path copy = path.resolveSibling(TEMPORARY_NAME);
+        try {
+            // Files.copy may share the extents of the original, and so its holes.
+            Files.write(copy, Arrays.copyOf(bytes, scan.validByteCount()));
+            IOUtils.fsync(copy, false);
+            Files.move(copy, path, StandardCopyOption.ATOMIC_MOVE);
+            return true;
+        } catch (IOException e) {
+            IOUtils.deleteFilesIgnoringExceptions(copy);
+            throw new IOException("cannot rewrite " + path + ": " + e, e);
+        }
+    }
+
+    /** Returns 0 for a file that a running server has just renamed or purged. */
+    private static long readSize(Path path) throws IOException {
+        try {
+            return Files.size(path);
+        } catch (NoSuchFileException _) {
+            return 0;
+        }
     }
 
     private static void deleteSegments(List<LogSegmentFile> segments) throws IOException {

@@ -4,8 +4,8 @@ import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
 import dev.tidemark.core.runtime.StateFile.CorruptFileException;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.ToLongFunction;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
@@ -34,6 +35,8 @@ final class LogStorage {
     record StoredConfiguration(byte[] entry) {}
 
     private static final int FORMAT_VERSION = 1;
+    private static final String RATIS_DIRECTORY = "ratis";
+    private static final String LINK_PREFIX = "link_to_";
 
     private final Path directory;
     private final StateFile<MemberIdentity> identityFile;
@@ -51,11 +54,16 @@ final class LogStorage {
     }
 
     Path getRatisDirectory() {
-        return directory.resolve("ratis");
+        return directory.resolve(RATIS_DIRECTORY);
     }
 
     Path getCheckpointDirectory() {
         return directory.resolve("checkpoints");
+    }
+
+    /** Returns whether the stored identity marks the log and the state as unusable. */
+    boolean isMarkedDamaged() {
+        return identityFile.readValue().map(MemberIdentity::damage).isPresent();
     }
 
     /** Returns the stored identity. A node without a group must have no log and no state. */
@@ -63,7 +71,10 @@ final class LogStorage {
         Optional<MemberIdentity> identity = identityFile.readValue();
         boolean claimsEmpty = identity.map(stored -> stored.group() == null && stored.damage() == null)
                 .orElse(true);
-        if (claimsEmpty && (Files.exists(getRatisDirectory()) || !durablePosition.equals(LogPosition.NONE))) {
+        // The listing throws if the whole directory is missing or inaccessible, which proves no corruption.
+        if (claimsEmpty
+                && (identityFile.disk().listFiles().contains(RATIS_DIRECTORY)
+                        || !durablePosition.equals(LogPosition.NONE))) {
             throw new CorruptFileException(
                     identityFile.disk().describeFile(identityFile.name()),
                     "it is missing or names no group, but the node holds a log or state");
@@ -113,23 +124,22 @@ final class LogStorage {
     /** Verifies the log, and leaves the files in a state from which Ratis continues {@code durablePosition}. */
     void prepareLog(Group group, LogPosition durablePosition) throws IOException {
         Path segmentDirectory = Files.createDirectories(getSegmentDirectory(group));
-        Path metadataFile = segmentDirectory.resolve("raft-meta");
+        FileDisk disk = new FileDisk(segmentDirectory);
+        var _ = restoreLinkedSegments(group);
         // On a full disk, Ratis replaces its term file with an empty one. That is no worse than an old term and vote.
-        boolean metadataAbsent = Files.exists(metadataFile)
-                ? Files.size(metadataFile) == 0
+        Optional<byte[]> metadata = disk.readFile("raft-meta");
+        boolean metadataAbsent = metadata.isPresent()
+                ? metadata.get().length == 0
                 : listSegments(group).isEmpty();
         if (!metadataAbsent) {
-            verifyMetadata(metadataFile);
+            verifyMetadata(disk.describeFile("raft-meta"), metadata.orElse(new byte[0]));
         } else {
             // Ratis formats only an empty directory, and would delete the configuration that is restored below.
-            new FileDisk(segmentDirectory)
-                    .replaceFile(
-                            "raft-meta",
-                            ("term=" + durablePosition.term() + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8));
+            disk.replaceFile(
+                    "raft-meta", ("term=" + durablePosition.term() + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8));
         }
-        LogSegmentFile.alignSegments(listSegments(group), durablePosition);
-        // A killed process leaves entries that are readable but not durable. Ratis counts every entry that it reads as
-        // synced, and closes the segment at the next term without a sync (I1).
+        LogSegmentFile.alignSegments(segmentDirectory, durablePosition);
+        // Ratis counts every entry that it reads as synced, but the files may have just been copied here (I1).
         for (LogSegmentFile segment : listSegments(group)) {
             IOUtils.fsync(segment.path(), false);
         }
@@ -147,8 +157,46 @@ final class LogStorage {
         for (Path parent = segmentDirectory;
                 parent.startsWith(directory);
                 parent = parent.resolve("..").normalize()) {
-            IOUtils.fsync(parent, true);
+            FileDisk.syncDirectory(parent);
         }
+    }
+
+    /**
+     * Runs {@code start}, in which Ratis loads the log, with a second link to the open segment. Ratis takes that file for
+     * empty and deletes it if it cannot read its size.
+     */
+    void runWithLinkedSegments(Group group, IORunnable start) throws IOException {
+        for (LogSegmentFile segment : listSegments(group)) {
+            if (segment.isOpen()) {
+                Files.createLink(
+                        segment.path()
+                                .resolveSibling(LINK_PREFIX + segment.path().getFileName()),
+                        segment.path());
+            }
+        }
+        start.run();
+        if (restoreLinkedSegments(group)) {
+            throw new IOException("Ratis did not load the open segment in " + getSegmentDirectory(group));
+        }
+    }
+
+    /** Durably deletes the links of {@link #runWithLinkedSegments}, and returns whether a segment had to be restored. */
+    private boolean restoreLinkedSegments(Group group) throws IOException {
+        Path segmentDirectory = getSegmentDirectory(group);
+        FileDisk disk = new FileDisk(segmentDirectory);
+        List<String> names = disk.listFiles();
+        boolean restored = false;
+        for (String name : names) {
+            if (name.startsWith(LINK_PREFIX)) {
+                String segmentName = name.substring(LINK_PREFIX.length());
+                if (!names.contains(segmentName)) {
+                    Files.createLink(segmentDirectory.resolve(segmentName), segmentDirectory.resolve(name));
+                    restored = true;
+                }
+                disk.deleteFile(name);
+            }
+        }
+        return restored;
     }
 
     /** Throws if Ratis has failed to store its term. It only logs that, and then remains a candidate without an election. */
@@ -157,6 +205,18 @@ final class LogStorage {
         if (Files.size(file) == 0) {
             throw new IOException("cannot write " + file + "; the disk may be full");
         }
+    }
+
+    void syncSegmentDirectory(Group group) throws IOException {
+        FileDisk.syncDirectory(getSegmentDirectory(group));
+    }
+
+    /** Deletes the entries, newest first, and keeps the term, the vote and the configuration. No server may be running. */
+    void deleteSegments(Group group) throws IOException {
+        for (LogSegmentFile segment : listSegments(group).reversed()) {
+            Files.delete(segment.path());
+        }
+        syncSegmentDirectory(group);
     }
 
     void deleteLog() throws IOException {
@@ -169,17 +229,15 @@ final class LogStorage {
     }
 
     /** A wrong term or vote that still parses is harmless: recovery treats both as possibly old. */
-    private static void verifyMetadata(Path file) throws IOException {
+    private static void verifyMetadata(String path, byte[] contents) throws IOException {
         Properties metadata = new Properties();
-        if (Files.exists(file)) {
-            try (InputStream input = Files.newInputStream(file)) {
-                metadata.load(input);
-            } catch (IllegalArgumentException e) {
-                throw new CorruptFileException(file.toString(), e.toString());
-            }
+        try {
+            metadata.load(new ByteArrayInputStream(contents));
+        } catch (IllegalArgumentException e) {
+            throw new CorruptFileException(path, e.toString());
         }
         if (!metadata.getProperty("term", "").matches("\\d{1,18}") || !metadata.containsKey("votedFor")) {
-            throw new CorruptFileException(file.toString(), "expected the properties term and votedFor");
+            throw new CorruptFileException(path, "expected the properties term and votedFor");
         }
     }
 }

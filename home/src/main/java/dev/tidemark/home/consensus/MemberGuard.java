@@ -2,6 +2,8 @@ package dev.tidemark.home.consensus;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
@@ -29,29 +31,39 @@ final class MemberGuard {
     private final RaftPeerId peerId;
     private final RaftGroupId groupId;
     private final MemberWitness witness;
+    private final Function<LogPosition, CompletableFuture<Boolean>> syncWaiter;
     private volatile @Nullable Floors floors;
+    private volatile boolean blocked;
     private volatile long contactNanos = System.nanoTime();
     private volatile @Nullable LeaderCommit leaderCommit;
     private volatile CompletableFuture<?> previousAppends = CompletableFuture.completedFuture(null);
 
-    MemberGuard(RaftPeerId peerId, RaftGroupId groupId, MemberWitness witness) {
+    /** For {@code syncWaiter}, see {@link LogSync#awaitSynced}. */
+    MemberGuard(
+            RaftPeerId peerId,
+            RaftGroupId groupId,
+            MemberWitness witness,
+            Function<LogPosition, CompletableFuture<Boolean>> syncWaiter) {
+        this.syncWaiter = syncWaiter;
         this.witness = witness;
         this.peerId = peerId;
         this.groupId = groupId;
     }
 
-    void admitMember(Floors newFloors) {
-        floors = newFloors;
+    /** A further call may lower the log floor, but not the term floor. */
+    synchronized void admitMember(Floors newFloors) {
+        Floors current = floors;
+        floors = current == null ? newFloors : newFloors.raiseTo(current.term(), LogPosition.NONE);
     }
 
     /** Passes no further traffic. Ratis closes its log before its port. */
     void blockTraffic() {
-        floors = null;
+        blocked = true;
     }
 
     @Nullable
     Floors getFloors() {
-        return floors;
+        return blocked ? null : floors;
     }
 
     /** Returns when this member last received from a leader or granted a vote. */
@@ -101,16 +113,29 @@ final class MemberGuard {
      */
     synchronized RequestVoteReplyProto requestVote(RaftServer server, RequestVoteRequestProto request)
             throws IOException {
-        if (request.getCandidateTerm() == VoteConnections.PROBE_TERM) {
-            return RequestVoteReplyProto.getDefaultInstance();
-        }
-        checkRecipient(request.getServerRequest());
+        Floors current = checkRecipient(request.getServerRequest());
         checkCandidate(request);
-        RequestVoteReplyProto reply = server.requestVote(request);
+        RaftServer.Division division = server.getDivision(groupId);
+        LeaderCommit lastCommit = leaderCommit;
+        boolean hasLeader = lastCommit != null
+                && System.nanoTime() - lastCommit.receivedNanos()
+                        < division.properties().minRpcTimeout().toLong(TimeUnit.NANOSECONDS);
+        RequestVoteReplyProto reply = hasLeader
+                ? null
+                : UnknownCandidateVote.tryGrantVote(division, request).orElse(null);
+        if (reply == null) {
+            reply = server.requestVote(request);
+        } else if (!request.getPreVote()) {
+            floors = current.raiseTo(request.getCandidateTerm(), LogPosition.NONE);
+        }
         if (reply.getServerReply().getSuccess()) {
             contactNanos = System.nanoTime();
         }
-        return reply;
+        // A candidate ignores a voter that reports an empty log, as it may have lost entries. The log floor covers
+        // those.
+        return current.log().equals(LogPosition.NONE)
+                ? reply
+                : reply.toBuilder().clearLastEntry().build();
     }
 
     synchronized CompletableFuture<AppendEntriesReplyProto> appendEntries(
@@ -135,16 +160,25 @@ final class MemberGuard {
         // Ratis acknowledges a resent entry at once, although the first copy may not be synced yet.
         CompletableFuture<AppendEntriesReplyProto> syncedReply = previousAppends
                 .thenCompose(_ -> reply)
-                .thenApply(result -> {
-                    if (result.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-                        LogEntryProto last = request.getEntries(request.getEntriesCount() - 1);
-                        witness.recordPromise(
-                                request.getLeaderTerm(), new LogPosition(last.getTerm(), last.getIndex()));
-                    }
-                    return result;
-                });
+                .thenCompose(result -> result.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                        ? acknowledgeAfterSync(request, result)
+                        : CompletableFuture.completedFuture(result));
         previousAppends = syncedReply;
         return syncedReply;
+    }
+
+    private CompletableFuture<AppendEntriesReplyProto> acknowledgeAfterSync(
+            AppendEntriesRequestProto request, AppendEntriesReplyProto acknowledgement) {
+        LogEntryProto last = request.getEntries(request.getEntriesCount() - 1);
+        LogPosition position = new LogPosition(last.getTerm(), last.getIndex());
+        return syncWaiter.apply(position).thenApply(synced -> {
+            if (!synced) {
+                // Only the leader of a later term replaces an entry.
+                return buildStaleLeaderReply(request, request.getLeaderTerm() + 1);
+            }
+            witness.recordPromise(request.getLeaderTerm(), position);
+            return acknowledgement;
+        });
     }
 
     /** Returns whether an append has failed. Every later one fails too, so the server must be restarted. */
@@ -163,7 +197,7 @@ final class MemberGuard {
     }
 
     private Floors requireFloors() throws IOException {
-        Floors current = floors;
+        Floors current = getFloors();
         if (current == null) {
             throw new ServerNotReadyException(peerId + " is recovering");
         }

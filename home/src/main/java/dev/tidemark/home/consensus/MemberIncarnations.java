@@ -2,6 +2,8 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.StateFile;
+import dev.tidemark.core.runtime.StateFile.CorruptFileException;
+import dev.tidemark.core.runtime.UnreadableFileException;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,16 +23,33 @@ final class MemberIncarnations {
 
     private final StateFile<StoredIncarnations> file;
     private Map<String, Long> numbersByNode = Map.of();
+    private boolean loaded;
 
     MemberIncarnations(Disk disk) {
         file = new StateFile<>(disk, "incarnations", FORMAT_VERSION, StoredIncarnations.class);
         try {
+            loadNumbers(false);
+        } catch (UncheckedIOException e) {
+            LOG.error("{}; retrying", e.getMessage());
+        }
+    }
+
+    /** Reads the file unless that has succeeded before. An unreadable one counts as empty if the node is {@code damaged}. */
+    synchronized void loadNumbers(boolean damaged) {
+        if (loaded) {
+            return;
+        }
+        try {
             numbersByNode =
                     file.readValue().map(StoredIncarnations::numbersByNode).orElse(Map.of());
-        } catch (UncheckedIOException e) {
-            // An unreadable file is no worse than an old disk, which every start assumes.
+        } catch (CorruptFileException | UnreadableFileException e) {
+            if (e instanceof UnreadableFileException && !damaged) {
+                throw e;
+            }
+            // A lost file is no worse than an old disk, which every start assumes.
             LOG.error("{}; recovering it from the other log nodes", e.getMessage());
         }
+        loaded = true;
     }
 
     synchronized Map<String, Long> getNumbers() {
@@ -47,6 +66,7 @@ final class MemberIncarnations {
     }
 
     synchronized void raiseNumbers(Map<String, Long> otherNumbers) {
+        loadNumbers(false);
         Map<String, Long> merged = new TreeMap<>(getNumbers());
         otherNumbers.forEach((node, number) -> merged.merge(node, number, Math::max));
         if (!merged.equals(numbersByNode)) {

@@ -1,9 +1,11 @@
 package dev.tidemark.home.consensus;
 
+import dev.tidemark.home.consensus.LeaderConnectivity.Outages;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a log node reports to the others, also while it is recovering.
@@ -31,7 +33,11 @@ record MemberStatus(
         }
     }
 
-    record MemberStatusResponse(MemberStatus status, Map<String, Long> incarnations) {}
+    /** {@code outages} is null from a node of version 0.2.0. */
+    record MemberStatusResponse(
+            MemberStatus status,
+            Map<String, Long> incarnations,
+            @Nullable Outages outages) {}
 
     static MemberStatus ofEmpty(MemberIdentity identity) {
         return new MemberStatus(identity, Activity.INACTIVE, 0, LogPosition.NONE, List.of());

@@ -2,11 +2,12 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.config.RecoveryOverride;
-import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.StateFile.CorruptFileException;
+import dev.tidemark.core.runtime.UnreadableFileException;
+import dev.tidemark.home.consensus.CheckpointDownload.InsufficientSpaceException;
 import dev.tidemark.home.consensus.MemberIdentity.Group;
-import dev.tidemark.transport.Address;
+import dev.tidemark.home.consensus.MemberWitness.Promises;
 import dev.tidemark.transport.RoleContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,11 +39,15 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private static final Duration PURGE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+    /** After this time without a check, the loop hangs, as it does with its disk, and the last result is obsolete. */
+    private static final Duration MAX_CHECK_AGE = Duration.ofSeconds(5);
+
     private final RoleContext context;
     private final LogStorage storage;
     private final MemberIncarnations incarnations;
     private final StateMachineDriver driver;
     private final EventLoop downloadLoop;
+    private final CheckpointReceiver checkpointReceiver;
     private final LogRetention retention;
     private final MemberWitness witness;
     private final LeaderMaintenance leaderMaintenance;
@@ -54,10 +59,15 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private volatile boolean recovered;
     private volatile boolean following;
     private volatile boolean closed;
+    private volatile long lastCheckNanos;
     private @Nullable LogRecovery recovery;
     private EventLoop.@Nullable Timer reopenTimer;
     private @Nullable CompletableFuture<StatusRound> finalRound;
+    private @Nullable ReadErrorMonitor readErrorMonitor;
+
+    /** The corruption that the state has reported, until the identity records it. */
     private @Nullable String unsavedDamage;
+
     private LogPosition catchUpTarget = LogPosition.NONE;
     private boolean forced;
 
@@ -72,6 +82,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         this.incarnations = incarnations;
         this.driver = driver;
         this.downloadLoop = downloadLoop;
+        this.checkpointReceiver = new CheckpointReceiver(context, driver);
         this.witness = new MemberWitness(context.settings());
         this.retention = LogRetention.fromSettings(context.settings());
         this.leaderMaintenance = new LeaderMaintenance(context, driver, incarnations);
@@ -103,7 +114,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     boolean isRecovered() {
-        return recovered && following;
+        return recovered && following && System.nanoTime() - lastCheckNanos < MAX_CHECK_AGE.toNanos();
     }
 
     boolean hasLeftGroup(String node) {
@@ -170,37 +181,50 @@ final class MemberSupervisor implements LogRecovery.Listener {
         stopRecovery();
         stopServer();
         recovered = false;
-        // A state that cannot be opened has no durable position, against which the log would look corrupt.
-        driver.maybeReopenState();
+        boolean damaged = unsavedDamage != null || storage.isMarkedDamaged();
+        incarnations.loadNumbers(damaged);
+        if (!damaged) {
+            // A state that cannot be opened has no durable position, against which the log would look corrupt.
+            driver.maybeReopenState();
+        }
         MemberIdentity identity = loadIdentity();
         if (identity.group() == null) {
             emptyIdentity = identity;
         } else {
             startServer(identity);
         }
+        readErrorMonitor = null;
         recovery = LogRecovery.startRounds(
                 context, incarnations, forced, witness.findPromises(identity).orElse(null), this);
     }
 
     private MemberIdentity loadIdentity() throws IOException {
         String node = context.node().name();
-        Optional<MemberIdentity> stored =
-                unsavedDamage == null ? storage.readIdentity(driver.getDurablePosition()) : Optional.empty();
+        if (unsavedDamage != null) {
+            markDamaged(unsavedDamage);
+            unsavedDamage = null;
+        }
+        Optional<MemberIdentity> stored = storage.readIdentity(driver.getDurablePosition());
         if (stored.isPresent() && stored.get().id().node().equals(node)) {
             return stored.get();
         }
-        MemberIdentity identity = new MemberIdentity(MemberId.generateId(node, context.random()), null, unsavedDamage);
+        MemberIdentity identity = new MemberIdentity(MemberId.generateId(node, context.random()), null, null);
         if (stored.isPresent()) {
             // The directory is a copy of another node's, which is as good as an old disk of this node.
             MemberId id = storage.findConfiguredId(node).orElse(identity.id());
             identity = new MemberIdentity(id, stored.get().group(), stored.get().damage());
-        }
-        if (unsavedDamage != null) {
-            LOG.error("log node [{}] will discard its data once a leader can replace it: {}", node, unsavedDamage);
+            // The operator has accepted the loss of the entries that no remaining disk holds.
+            witness.deletePromises();
         }
         storage.writeIdentity(identity);
-        unsavedDamage = null;
         return identity;
+    }
+
+    /** No server may be running. */
+    private void markDamaged(String reason) {
+        String node = context.node().name();
+        storage.writeIdentity(new MemberIdentity(MemberId.generateId(node, context.random()), null, reason));
+        LOG.error("log node [{}] will discard its data once a leader can replace it: {}", node, reason);
     }
 
     private RatisMember startServer(MemberIdentity identity) throws IOException {
@@ -225,6 +249,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
             reopenTimer.cancel();
         }
         if (stopped != null) {
+            // The close can take seconds, in which the pending writes can already be resent to the next leader.
+            driver.endLeadership(driver.getLeaderTerm());
             stopped.closeServer();
         }
         driver.endLeadership(driver.getLeaderTerm());
@@ -247,7 +273,16 @@ final class MemberSupervisor implements LogRecovery.Listener {
         if (failure.isPresent()) {
             throw new IOException(failure.get());
         }
+        if (following != current.pollCurrent()) {
+            following = !following;
+            LOG.info(
+                    "the log is {} at {}",
+                    following ? "current" : "behind its leader, or has none,",
+                    driver.getAppliedPosition());
+        }
+        lastCheckNanos = System.nanoTime();
         if (!recovered
+                && following
                 && current.getFloors() != null
                 && current.findLeader().isPresent()
                 && current.listStableMembers().contains(current.getIdentity().id())
@@ -257,13 +292,6 @@ final class MemberSupervisor implements LogRecovery.Listener {
             recovered = true;
             driver.reportRecovery();
             stopRecovery();
-        }
-        if (following != current.pollCurrent()) {
-            following = !following;
-            LOG.info(
-                    "the log is {} at {}",
-                    following ? "current" : "behind its leader, or has none,",
-                    driver.getAppliedPosition());
         }
         current.maybeCampaign();
         leaderMaintenance.checkLeadership(current);
@@ -301,37 +329,54 @@ final class MemberSupervisor implements LogRecovery.Listener {
     }
 
     /** Runs on a Ratis thread. */
-    private CompletableFuture<TermIndex> fetchCheckpoint(RatisMember requester, String sourceNode) {
+    private CompletableFuture<TermIndex> fetchCheckpoint(RatisMember requester, String leaderNode, long purgedIndex) {
         CompletableFuture<TermIndex> result = new CompletableFuture<>();
         Group group = Objects.requireNonNull(requester.getIdentity().group());
-        CheckpointDownload download = new CheckpointDownload(
-                new PeerCheckpointReader(context.endpoint(), new Address(sourceNode, Role.LOG), group.id()),
-                () -> !requester.equals(member));
         downloadLoop.execute(() -> {
             try {
-                LOG.info("copying a checkpoint from [{}]", sourceNode);
-                long byteCount = download.copyCheckpoint(getDownloadDirectory());
-                context.metrics()
-                        .counter("tidemark.raft.checkpoint.received.bytes")
-                        .increment((double) byteCount);
-                context.loop().execute(() -> runStep(() -> installCheckpoint(requester)));
+                checkpointReceiver.receiveCheckpoint(
+                        group.id(), leaderNode, getDownloadDirectory(), () -> !requester.equals(member));
+                context.loop().execute(() -> runStep(() -> restartAfter(requester, this::installCheckpoint)));
             } catch (IOException e) {
-                LOG.warn("cannot copy a checkpoint from [{}]: {}", sourceNode, e.getMessage());
+                if (e instanceof InsufficientSpaceException shortage
+                        && driver.getStoredBytes() > Math.max(0, shortage.missingBytes)) {
+                    context.loop().execute(() -> runStep(() -> discardObsoleteState(requester, group, purgedIndex)));
+                }
                 downloadLoop.schedule(RETRY_DELAY, () -> result.completeExceptionally(e));
             }
         });
         return result;
     }
 
-    /** The floors stay valid, because this process has held the disk throughout. */
-    private void installCheckpoint(RatisMember requester) throws IOException {
+    private void installCheckpoint() throws IOException {
+        driver.installCheckpoint(getDownloadDirectory());
+        IOUtils.rm(getDownloadDirectory());
+        LOG.info("installed a checkpoint at {}", driver.getAppliedPosition());
+    }
+
+    /** If this node lacks the committed entry at {@code purgedIndex}, a majority without it has synced all of its entries. */
+    private void discardObsoleteState(RatisMember requester, Group group, long purgedIndex) throws IOException {
+        if (requester.getSyncedIndex() < purgedIndex) {
+            restartAfter(requester, () -> {
+                LOG.warn(
+                        "deleting the obsolete state at {}, to make room for a checkpoint",
+                        driver.getAppliedPosition());
+                storage.deleteSegments(group);
+                driver.clearState();
+            });
+        }
+    }
+
+    /** Runs {@code change} without a server. The member needs no recovery, because this process has recorded its promises. */
+    private void restartAfter(RatisMember requester, IORunnable change) throws IOException {
         if (requester.equals(member)) {
-            Floors floors = Objects.requireNonNull(requester.getFloors());
+            Floors initialFloors = Objects.requireNonNull(requester.getFloors());
             stopServer();
-            driver.installCheckpoint(getDownloadDirectory());
-            IOUtils.rm(getDownloadDirectory());
-            LOG.info("installed a checkpoint at {}", driver.getAppliedPosition());
-            startServer(requester.getIdentity()).admitMember(floors);
+            // Ratis continues after it has failed to store its term, so its files may lack a promise.
+            Promises promises = witness.findPromises(requester.getIdentity()).orElseThrow();
+            change.run();
+            startServer(requester.getIdentity())
+                    .admitMember(initialFloors.raiseTo(promises.floors().term(), promises.confirmedLog()));
         }
     }
 
@@ -347,13 +392,36 @@ final class MemberSupervisor implements LogRecovery.Listener {
         try {
             step.run();
         } catch (CorruptFileException e) {
-            unsavedDamage = e.getMessage();
-            scheduleReopen(Duration.ZERO);
+            discardData(e);
         } catch (IOException | UncheckedIOException e) {
             LOG.error("the log in {} failed, and is reopened: {}", storage.getRatisDirectory(), e.getMessage());
             context.metrics().counter("tidemark.raft.failures").increment();
             scheduleReopen(RETRY_DELAY);
+            if (e instanceof UnreadableFileException readError) {
+                maybeDiscardData(readError);
+            } else {
+                readErrorMonitor = null;
+            }
         }
+    }
+
+    /** If the identity cannot be written, the whole disk may be failing, so the next attempt verifies the files again. */
+    private void discardData(UncheckedIOException cause) {
+        scheduleReopen(Duration.ZERO);
+        runStep(() -> markDamaged(String.valueOf(cause.getMessage())));
+    }
+
+    private void maybeDiscardData(UnreadableFileException cause) {
+        ReadErrorMonitor monitor = Objects.requireNonNullElseGet(readErrorMonitor, ReadErrorMonitor::new);
+        readErrorMonitor = monitor;
+        var _ = StatusRound.pollWithoutIncarnations(context)
+                .thenAccept(round -> context.loop().execute(() -> {
+                    if (monitor.equals(readErrorMonitor)
+                            && monitor.pollDiscardable(round, context.loop().getNanoTime())) {
+                        readErrorMonitor = null;
+                        discardData(cause);
+                    }
+                }));
     }
 
     private void scheduleReopen(Duration delay) {

@@ -3,6 +3,7 @@ package dev.tidemark.home.consensus;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.core.runtime.WitnessFile;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -10,8 +11,18 @@ import java.util.Optional;
  * another node can learn of it. {@code models/log_restart.pml} checks what it must include. Thread-safe.
  */
 final class MemberWitness {
-    /** Every promise of {@code identity} is within {@code floors}, unless the node has a later {@code incarnation}. */
-    record Promises(MemberIdentity identity, long incarnation, Floors floors) {}
+    /**
+     * Every promise of {@code identity} is within {@code floors}, unless the node has a later {@code incarnation}.
+     *
+     * @param confirmedLog the highest entry that the member has acknowledged or committed under this witness. The log
+     *     floor may be higher, because it starts from the logs of the other members.
+     */
+    record Promises(MemberIdentity identity, long incarnation, Floors floors, LogPosition confirmedLog) {
+        Promises {
+            // A witness of version 0.2.0 lacks the component.
+            confirmedLog = Objects.requireNonNullElse(confirmedLog, LogPosition.NONE);
+        }
+    }
 
     private final WitnessFile<Promises> file;
 
@@ -26,7 +37,16 @@ final class MemberWitness {
 
     /** Starts from the {@code floors} with which {@code identity} has recovered, before it takes part in Raft. */
     synchronized void startRecording(MemberIdentity identity, long incarnation, Floors floors) {
-        file.setValue(new Promises(identity, incarnation, floors));
+        LogPosition confirmedLog = findPromises(identity)
+                .filter(promises -> promises.incarnation() == incarnation)
+                .map(Promises::confirmedLog)
+                .orElse(LogPosition.NONE);
+        file.setValue(new Promises(identity, incarnation, floors, confirmedLog));
+    }
+
+    /** Has the effect of a reboot. */
+    synchronized void deletePromises() {
+        file.setValue(null);
     }
 
     synchronized void recordPromise(long term, LogPosition log) {
@@ -35,7 +55,8 @@ final class MemberWitness {
             file.setValue(new Promises(
                     promises.identity(),
                     promises.incarnation(),
-                    promises.floors().raiseTo(term, log)));
+                    promises.floors().raiseTo(term, log),
+                    log.compareTo(promises.confirmedLog()) > 0 ? log : promises.confirmedLog()));
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.home.consensus;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.runtime.ThreadEventLoop;
+import dev.tidemark.home.consensus.LeaderConnectivity.Outages;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusResponse;
 import dev.tidemark.transport.RoleContext;
@@ -13,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -25,8 +27,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * must reflect every applied catalog by the time that {@link ReplicatedStateMachine#onLeadershipGained} returns.
  */
 public final class RaftReplicatedLog implements ReplicatedLog {
+    private static final Duration MONITOR_INTERVAL = Duration.ofMillis(50);
+
     // Each of these may block, on a Ratis lock or on the disk, without delaying the others or the role's loop.
     private final ThreadEventLoop supervisorLoop = new ThreadEventLoop("raft-supervisor");
+    private final ThreadEventLoop monitorLoop = new ThreadEventLoop("raft-monitor");
     private final ThreadEventLoop appendLoop = new ThreadEventLoop("raft-append");
     private final ThreadEventLoop statusLoop = new ThreadEventLoop("raft-status");
     private final ThreadEventLoop uploadLoop = new ThreadEventLoop("raft-checkpoint-upload");
@@ -65,7 +70,8 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         LogStorage storage = new LogStorage(directory);
         RaftReplicatedLog log = new RaftReplicatedLog(context, storage, stateMachine);
         context.endpoint()
-                .onRequest(MemberStatusRequest.class, log.statusLoop, (_, request) -> log.reportStatus(request));
+                .onRequest(
+                        MemberStatusRequest.class, log.statusLoop, (_, request) -> log.reportStatus(context, request));
         new CheckpointSource(
                         storage.getCheckpointDirectory().resolve("outgoing"),
                         log.uploadLoop,
@@ -74,6 +80,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                 .startServing(context.endpoint());
         log.registerGauges(context.metrics());
         log.supervisorLoop.execute(log.supervisor::startSupervision);
+        // The supervisor's loop uses the disk, so it can hang with it.
+        LeaderStallDetector stallDetector =
+                new LeaderStallDetector(context.settings().get(ConsensusSettings.ELECTION_TIMEOUT));
+        log.monitorLoop.schedulePeriodically(
+                MONITOR_INTERVAL,
+                () -> log.supervisor.findMember().ifPresent(member -> member.maybeAbandonTerm(stallDetector)));
         return log;
     }
 
@@ -126,12 +138,12 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         if (closed.compareAndSet(false, true)) {
             CompletableFuture.runAsync(supervisor::closeMember, supervisorLoop).join();
             driver.closeDriver();
-            List.of(supervisorLoop, appendLoop, statusLoop, uploadLoop, downloadLoop)
+            List.of(supervisorLoop, monitorLoop, appendLoop, statusLoop, uploadLoop, downloadLoop)
                     .forEach(ThreadEventLoop::close);
         }
     }
 
-    private CompletableFuture<MemberStatusResponse> reportStatus(MemberStatusRequest request) {
+    private CompletableFuture<MemberStatusResponse> reportStatus(RoleContext context, MemberStatusRequest request) {
         try {
             incarnations.raiseNumbers(request.incarnations());
         } catch (UncheckedIOException e) {
@@ -139,7 +151,10 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         }
         return supervisor
                 .findStatus()
-                .map(status -> new MemberStatusResponse(status, incarnations.getNumbers()))
+                .map(status -> new MemberStatusResponse(
+                        status,
+                        incarnations.getNumbers(),
+                        Outages.detectOutages(context.getTopology(), context.endpoint()::isResponsive)))
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.failedFuture(ApiException.unavailable("the log is not open")));
     }

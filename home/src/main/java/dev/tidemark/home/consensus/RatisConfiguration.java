@@ -44,7 +44,13 @@ final class RatisConfiguration {
 
     static RaftProperties createProperties(NodeSpec node, Settings settings, Path storageDirectory) {
         RaftProperties properties = new RaftProperties();
-        RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
+        // With a single directory, Ratis formats it, and so deletes the log, if listing it fails. The second never
+        // exists.
+        RaftServerConfigKeys.setStorageDir(
+                properties,
+                List.of(
+                        storageDirectory.toFile(),
+                        storageDirectory.resolve("unused").toFile()));
         configureNetwork(properties, node.resolveBindHost(settings), node.raftPort());
         configureTimeouts(
                 properties, settings.get(ConsensusSettings.ELECTION_TIMEOUT).toMillis());
@@ -106,8 +112,6 @@ final class RatisConfiguration {
         // Composition identifies a resent request by its first index alone, and so acknowledges entries that it never
         // wrote. MemberGuard orders the appends instead.
         Log.setAppendEntriesComposeEnabled(properties, false);
-        // Truncates a torn tail. LogStorage has dealt with every other corruption before the server starts.
-        Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     }
 
     private static TimeDuration ofMillis(long millis) {

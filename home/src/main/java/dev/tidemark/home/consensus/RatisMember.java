@@ -41,14 +41,17 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a Ratis server under one member id. It takes no part in Raft until {@link #admitMember}. Thread-safe. */
 final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.Observer {
     /** Copies a checkpoint for {@code member}; see {@link RatisStateMachine.Listener#onCheckpointNeeded}. */
     interface CheckpointFetcher {
-        CompletableFuture<TermIndex> fetchCheckpoint(RatisMember member, String sourceNode);
+        CompletableFuture<TermIndex> fetchCheckpoint(RatisMember member, String leaderNode, long purgedIndex);
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(RatisMember.class);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
 
     static {
@@ -74,12 +77,20 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     private final RatisStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final RatisShutdown shutdown = new RatisShutdown();
     private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong voteRequestCount = new AtomicLong();
+    private final StallTimer electionTimer = new StallTimer();
     private final AtomicLong callId = new AtomicLong();
     private final Set<FollowerInfo> followers = ConcurrentHashMap.newKeySet();
     private volatile List<MemberId> appliedMembers;
     private volatile @Nullable String failure;
     private volatile boolean campaignDeferred;
+    private volatile long abandonedTerm = -1;
+    private volatile long earliestCampaignNanos = System.nanoTime();
+
+    /** Ratis's stream to the open segment at the last sync of the directory. Confined to its log worker. */
+    private @Nullable Object syncedSegmentOutput;
 
     /** Verifies the log and creates the server. The caller calls {@link #closeServer} even if the start fails. */
     RatisMember(
@@ -111,7 +122,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
         RaftPeerId peerId = RaftPeerId.valueOf(identity.id().toString());
         RaftGroupId groupId = RaftGroupId.valueOf(group.id());
-        guard = new MemberGuard(peerId, groupId, witness);
+        guard = new MemberGuard(peerId, groupId, witness, this::awaitSynced);
         watchdog = new LeaderWatchdog(context);
         lagTracker = new CommitLagTracker(context.settings().get(ConsensusSettings.ELECTION_TIMEOUT));
         stateMachine = new RatisStateMachine(driver, durablePosition, this);
@@ -127,20 +138,29 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .setParameters(RatisConfiguration.createParameters(
                         context.node(),
                         context.settings(),
-                        new GuardedRpcType.Hooks(guard, this::isSkippedVoter, this)))
+                        new GuardedRpcType.Hooks(guard, voteRequestCount::incrementAndGet, this::isSkippedVoter, this)))
                 .build();
         division = server.getDivision(groupId);
-        voteConnections = new VoteConnections(division);
         connectionResetter = new ConnectionResetter(division);
+        voteConnections = new VoteConnections(division, connectionResetter::recordReply);
     }
 
     void startServer() throws IOException {
-        server.start();
+        storage.runWithLinkedSegments(group, () -> {
+            server.start();
+            shutdown.adoptThreads(division.getRaftLog());
+        });
+        // Ratis only logs a failed read of its configuration, and then takes no part in elections.
+        long configurationIndex =
+                storage.readConfiguration().map(LogEntryProto::getIndex).orElse(RaftLog.INVALID_LOG_INDEX);
+        if (division.getRaftConf().getLogEntryIndex() < configurationIndex) {
+            throw new IOException("Ratis did not load the configuration at index " + configurationIndex);
+        }
     }
 
     void closeServer() {
         guard.blockTraffic();
-        RatisShutdown.closeServer(server, division);
+        shutdown.closeServer(server);
     }
 
     MemberIdentity getIdentity() {
@@ -156,8 +176,15 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         return guard.getFloors();
     }
 
-    /** Returns why the server must be restarted, if it must. */
+    /** Returns why the server must be restarted, if it must. Called periodically, on the loop only. */
     Optional<String> findFailure() {
+        // After any exception, such as a failure to store its term, Ratis ends the election and remains a candidate.
+        if (electionTimer.pollStalled(
+                division.getInfo().isCandidate() ? voteRequestCount.get() : null,
+                context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(10),
+                System.nanoTime())) {
+            onFailure("the candidate has stopped requesting votes; it may be unable to store its term");
+        }
         boolean running = division.getInfo().isAlive() && division.getRaftLog().isOpened() && !guard.hasFailedAppend();
         return Optional.ofNullable(failure).or(() -> running ? Optional.empty() : Optional.of("Ratis has stopped"));
     }
@@ -169,6 +196,8 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
     /** Starts a pre-vote if the leader has failed. Called on the loop only. */
     void maybeCampaign() {
+        // A probe can wait behind a backlog of entries, which heartbeats do not.
+        listActiveFollowers(TRANSFER_TIMEOUT).map(FollowerInfo::getId).forEach(connectionResetter::recordReply);
         connectionResetter.resetAfterOutage(context.endpoint()::isResponsive);
         voteConnections.maybeProbeMembers(context.endpoint()::isResponsive);
         if (!campaignDeferred
@@ -188,6 +217,46 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         // A new leader takes no write before it has applied its backlog, so a current member gets the first elections.
         campaignDeferred = commit != null && !current && lagTracker.isRecent(commit, nowNanos);
         return current;
+    }
+
+    /**
+     * Stops leading, and sending heartbeats, if {@code detector} finds a stall. The followers then elect another leader even
+     * if this one cannot transfer its leadership. It uses neither the disk nor a lock that is held during a disk operation.
+     */
+    void maybeAbandonTerm(LeaderStallDetector detector) {
+        long term = getTerm();
+        Duration electionTimeout = context.settings().get(ConsensusSettings.ELECTION_TIMEOUT);
+        LeaderStallDetector.Progress progress = null;
+        if (isLeader(term) && term != abandonedTerm) {
+            Collection<RaftPeer> peers = division.getRaftConf().getCurrentPeers();
+            List<Long> matchIndexes = listActiveFollowers(electionTimeout.multipliedBy(3))
+                    .filter(follower -> peers.contains(follower.getPeer()))
+                    .map(FollowerInfo::getMatchIndex)
+                    .toList();
+            // A restarted server replays entries that the driver has already applied.
+            progress = new LeaderStallDetector.Progress(
+                    term,
+                    getSyncedIndex(),
+                    stateMachine.getLastAppliedTermIndex().getIndex(),
+                    matchIndexes,
+                    peers.size());
+        }
+        detector.pollStall(progress, System.nanoTime()).ifPresent(reason -> {
+            LOG.warn(
+                    "log node [{}] stops leading term {}, because {}",
+                    context.node().name(),
+                    term,
+                    reason);
+            // Its log is the longest, so it could win the next election.
+            earliestCampaignNanos =
+                    System.nanoTime() + electionTimeout.multipliedBy(10).toNanos();
+            abandonedTerm = term;
+            driver.endLeadership(driver.getLeaderTerm());
+        });
+    }
+
+    long getSyncedIndex() {
+        return division.getRaftLog().getFlushIndex();
     }
 
     long getTerm() {
@@ -263,9 +332,8 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 clientId, server.getId(), division.getMemberId().getGroupId(), callId.incrementAndGet(), peers)));
     }
 
-    /** Transfers leadership to the most current follower, or steps down if no follower is responsive. */
-    CompletableFuture<Boolean> resignLeadership() {
-        List<String> logNodes = context.getTopology().listLogNodes();
+    /** Transfers leadership to the most current follower among {@code logNodes}, or steps down if none is responsive. */
+    CompletableFuture<Boolean> resignLeadership(List<String> logNodes) {
         RaftPeerId successor = listActiveFollowers(TRANSFER_TIMEOUT)
                 .filter(follower -> division.getRaftConf().getPeer(follower.getId()) != null
                         && logNodes.contains(
@@ -312,8 +380,18 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     }
 
     @Override
-    public CompletableFuture<TermIndex> onCheckpointNeeded(String leaderNode) {
-        return checkpointFetcher.fetchCheckpoint(this, leaderNode);
+    public CompletableFuture<TermIndex> onCheckpointNeeded(String leaderNode, long purgedIndex) {
+        return checkpointFetcher.fetchCheckpoint(this, leaderNode, purgedIndex);
+    }
+
+    /** Ratis creates, renames and deletes segments without syncing their directory. */
+    @Override
+    public void onSyncStarting() throws IOException {
+        Object output = RatisShutdown.readField(RatisShutdown.readField(division.getRaftLog(), "fileLogWorker"), "out");
+        if (!output.equals(syncedSegmentOutput)) {
+            storage.syncSegmentDirectory(group);
+            syncedSegmentOutput = output;
+        }
     }
 
     @Override
@@ -348,8 +426,17 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     }
 
     @Override
+    public boolean isTermAbandoned() {
+        return getTerm() == abandonedTerm;
+    }
+
+    @Override
     public void onUnreadableEntry(RaftLogIOException cause) {
         onFailure("cannot read the log: " + cause);
+    }
+
+    private CompletableFuture<Boolean> awaitSynced(LogPosition position) {
+        return LogSync.awaitSynced(division.getRaftLog(), position);
     }
 
     /** Responsiveness is a hint, so it never excludes a voter that the election may need. */
@@ -359,7 +446,9 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .filter(name -> !name.equals(context.node().name())
                         && !context.endpoint().isResponsive(name))
                 .toList();
-        return campaignDeferred || (unresponsiveNodes.contains(node) && 2 * unresponsiveNodes.size() < logNodes.size());
+        return campaignDeferred
+                || System.nanoTime() - earliestCampaignNanos < 0
+                || (unresponsiveNodes.contains(node) && 2 * unresponsiveNodes.size() < logNodes.size());
     }
 
     private Stream<FollowerInfo> listActiveFollowers(Duration timeout) {

@@ -8,20 +8,24 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.internal.ServerTransport;
-import org.apache.ratis.util.AwaitToRun;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes a Ratis server, which can hang in two ways. {@code SegmentedRaftLog.close} joins its cache eviction thread
- * while it holds the lock that this thread may be waiting for, so that thread is stopped first. And gRPC misses a
- * connection that it accepts as it shuts down, but waits for it, so the remaining connections are closed repeatedly.
+ * Closes a Ratis server, which can hang in two ways. {@code SegmentedRaftLog.close}, which Ratis also calls itself after a
+ * failed write, joins its cache eviction thread while it holds the lock that this thread may be waiting for. So this class
+ * takes over that thread. And gRPC misses a connection that it accepts as it shuts down, but waits for it, so the remaining
+ * connections are closed repeatedly.
  */
 final class RatisShutdown {
     private static final Logger LOG = LoggerFactory.getLogger(RatisShutdown.class);
@@ -29,20 +33,25 @@ final class RatisShutdown {
 
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
-    private RatisShutdown() {}
+    private volatile @Nullable Thread evictionThread;
+    private volatile @Nullable ExecutorService logWorker;
 
-    /**
-     * Throws if the server does not close in time, which ends the process: the server still holds the files, and
-     * Ratis can enter the same deadlock when it closes itself.
-     */
-    static void closeServer(RaftServer server, RaftServer.Division division) {
+    /** Takes over the threads of {@code log}, which is open and has not been written to. */
+    void adoptThreads(RaftLog log) {
+        evictionThread =
+                (Thread) ((AtomicReference<?>) readField(readField(log, "cacheEviction"), "daemon")).getAndSet(null);
+        logWorker = (ExecutorService) readField(readField(log, "fileLogWorker"), "workerThreadExecutor");
+    }
+
+    /** Throws if the server does not close in time, which ends the process: the server still holds the files. */
+    void closeServer(RaftServer server) {
         Runnable shutdown = () -> {
-            stopCacheEviction(division);
             try {
                 server.close();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
+            stopThreads();
         };
         CompletableFuture<Boolean> closed = CompletableFuture.runAsync(
                         shutdown,
@@ -63,15 +72,10 @@ final class RatisShutdown {
         }
     }
 
-    private static void stopCacheEviction(RaftServer.Division division) {
-        RaftLog log;
-        try {
-            log = division.getRaftLog();
-        } catch (IllegalStateException _) {
-            // The server failed to start before it opened its log.
-            return;
-        }
-        ((AwaitToRun) readField(log, "cacheEviction")).close();
+    /** Stops the threads of the closed log. Ratis waits only 3 s for its worker, which could then change the next server's files. */
+    void stopThreads() {
+        Optional.ofNullable(evictionThread).ifPresent(Thread::interrupt);
+        Optional.ofNullable(logWorker).ifPresent(ExecutorService::close);
     }
 
     private static void closeConnections(RaftServer server) {

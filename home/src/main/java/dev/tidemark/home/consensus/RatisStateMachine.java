@@ -32,8 +32,14 @@ final class RatisStateMachine extends BaseStateMachine {
 
         void onConfigurationApplied(LogEntryProto entry);
 
-        /** The future fails if the copy does. On success the server is restarted, so it never completes. */
-        CompletableFuture<TermIndex> onCheckpointNeeded(String leaderNode);
+        /**
+         * The leader has purged its log through {@code purgedIndex}. The future fails if the copy does. On success the server
+         * is restarted, so it never completes.
+         */
+        CompletableFuture<TermIndex> onCheckpointNeeded(String leaderNode, long purgedIndex);
+
+        /** The log is about to sync its open segment. An exception fails that sync. */
+        void onSyncStarting() throws IOException;
 
         void onFailure(String reason);
     }
@@ -131,6 +137,16 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        try {
+            listener.onSyncStarting();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
     public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
         listener.onFailure("cannot write the log: " + cause);
     }
@@ -138,8 +154,9 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(RoleInfoProto role, TermIndex firstAvailable) {
         if (driver.getAppliedPosition().index() + 1 < firstAvailable.getIndex()) {
+            // FollowerAppender names the second entry of its log.
             return listener.onCheckpointNeeded(
-                    MemberId.parseId(getInfo().getLeaderId().toString()).node());
+                    MemberId.parseId(getInfo().getLeaderId().toString()).node(), firstAvailable.getIndex() - 2);
         }
         // A leader notifies every new member, also if it has purged nothing, and its membership change waits until
         // this future completes with null.

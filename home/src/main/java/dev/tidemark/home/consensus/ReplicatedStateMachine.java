@@ -1,5 +1,6 @@
 package dev.tidemark.home.consensus;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -41,6 +42,14 @@ public interface ReplicatedStateMachine {
      * or after {@link #getDurablePosition}. It is on the file system of the log, for hard links. Concurrent.
      */
     void createCheckpoint(Path directory);
+
+    /** Verifies every checksum of the copied checkpoint in {@code directory}, and returns its position. Concurrent. */
+    LogPosition verifyCheckpoint(Path directory) throws IOException;
+
+    /** Returns the disk space that {@link #clearState} would free. Concurrent. */
+    default long getStoredBytes() {
+        return 0;
+    }
 
     /**
      * Replaces the whole state, atomically and durably, with the synced copy of another node's checkpoint in {@code

@@ -1,6 +1,7 @@
 package dev.tidemark.home.consensus;
 
 import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -134,6 +135,14 @@ final class StateMachineDriver {
         if (findIoError().isPresent()) {
             replaceState(stateMachine::reopenState);
         }
+    }
+
+    long getStoredBytes() {
+        return stateMachine.getStoredBytes();
+    }
+
+    LogPosition verifyCheckpoint(Path directory) throws IOException {
+        return stateMachine.verifyCheckpoint(directory);
     }
 
     void installCheckpoint(Path directory) {

@@ -1,39 +1,76 @@
 package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.config.Role;
+import dev.tidemark.home.consensus.LeaderConnectivity.Outages;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
+import dev.tidemark.home.consensus.MemberStatus.MemberStatusResponse;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The answers to one status request to each log node. Every answer was computed after the round began. */
-record StatusRound(List<MemberStatus> answers) {
+record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNode) {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    StatusRound(List<MemberStatus> answers) {
+        this(answers, Map.of());
+    }
 
     /** Completes when each of {@code nodes} has answered, failed or timed out. Stores the incarnation numbers of each answer. */
     static CompletableFuture<StatusRound> pollNodes(
             RoleContext context, MemberIncarnations incarnations, Collection<String> nodes) {
-        MemberStatusRequest request = new MemberStatusRequest(incarnations.getNumbers());
-        List<CompletableFuture<Optional<MemberStatus>>> calls = nodes.stream()
+        return pollNodes(
+                context, new MemberStatusRequest(incarnations.getNumbers()), incarnations::raiseNumbers, nodes);
+    }
+
+    /** Polls the log nodes without exchanging incarnation numbers, and so without using the disk. */
+    static CompletableFuture<StatusRound> pollWithoutIncarnations(RoleContext context) {
+        return pollNodes(
+                context,
+                new MemberStatusRequest(Map.of()),
+                _ -> {},
+                context.getTopology().listLogNodes());
+    }
+
+    private static CompletableFuture<StatusRound> pollNodes(
+            RoleContext context,
+            MemberStatusRequest request,
+            Consumer<Map<String, Long>> incarnationConsumer,
+            Collection<String> nodes) {
+        List<CompletableFuture<Optional<MemberStatusResponse>>> calls = nodes.stream()
                 .map(node -> context.endpoint()
                         .call(new Address(node, Role.LOG), Lane.CONTROL, request, TIMEOUT)
                         .thenApplyAsync(
                                 response -> {
-                                    incarnations.raiseNumbers(response.incarnations());
-                                    return response.status();
+                                    incarnationConsumer.accept(response.incarnations());
+                                    return response;
                                 },
                                 context.loop())
-                        .handle((status, _) -> Optional.ofNullable(status)))
+                        .handle((response, _) -> Optional.ofNullable(response)))
                 .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> new StatusRound(
+                .thenApply(_ -> collectResponses(
                         calls.stream().flatMap(call -> call.join().stream()).toList()));
+    }
+
+    private static StatusRound collectResponses(List<MemberStatusResponse> responses) {
+        Map<String, Outages> outagesByNode = new HashMap<>();
+        for (MemberStatusResponse response : responses) {
+            if (response.outages() != null) {
+                outagesByNode.put(response.status().identity().id().node(), response.outages());
+            }
+        }
+        return new StatusRound(
+                responses.stream().map(MemberStatusResponse::status).toList(), outagesByNode);
     }
 
     Optional<MemberStatus> findAnswer(String node) {

@@ -3,7 +3,9 @@ package dev.tidemark.home.consensus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -18,21 +20,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a follower connected to the other members. Ratis connects only to campaign, and the first connection of a process
- * takes so long that a second follower campaigns meanwhile. Confined to the loop.
+ * Keeps a member connected to the other members. Ratis connects only to campaign, and the first connection of a process
+ * takes so long that a second follower campaigns meanwhile. The replies also show which connections work. Confined to the
+ * loop.
  */
 final class VoteConnections {
-    /** The term of a vote request that only opens the connection. {@link MemberGuard} answers it. */
+    /** The term of a vote request that only opens the connection. {@link GuardedRpcType} answers it. */
     static final long PROBE_TERM = -1;
 
     private static final Logger LOG = LoggerFactory.getLogger(VoteConnections.class);
     private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final RaftServer.Division division;
-    private final AtomicBoolean probing = new AtomicBoolean();
+    private final Set<RaftPeerId> probedMembers = ConcurrentHashMap.newKeySet();
+    private final Consumer<RaftPeerId> replyListener;
     private long nextProbeNanos = System.nanoTime();
 
-    VoteConnections(RaftServer.Division division) {
+    VoteConnections(RaftServer.Division division, Consumer<RaftPeerId> replyListener) {
+        this.replyListener = replyListener;
         this.division = division;
     }
 
@@ -52,19 +57,23 @@ final class VoteConnections {
     /** Probes each member for whose node name {@code isResponsive} holds, if a probe is due. */
     void maybeProbeMembers(Predicate<String> isResponsive) {
         long nowNanos = System.nanoTime();
-        if (nowNanos - nextProbeNanos < 0 || !division.getInfo().isFollower() || !probing.compareAndSet(false, true)) {
+        if (nowNanos - nextProbeNanos < 0) {
             return;
         }
         nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
-        List<RaftPeerId> members = division.getRaftConf().getCurrentPeers().stream()
+        List<RaftPeerId> members = division.getRaftConf().getAllPeers().stream()
                 .map(RaftPeer::getId)
                 .filter(id -> !id.equals(division.getId())
                         && isResponsive.test(MemberId.parseId(id.toString()).node()))
                 .toList();
-        Thread.startVirtualThread(() -> {
-            members.forEach(this::probeMember);
-            probing.set(false);
-        });
+        for (RaftPeerId member : members) {
+            if (probedMembers.add(member)) {
+                Thread.startVirtualThread(() -> {
+                    probeMember(member);
+                    probedMembers.remove(member);
+                });
+            }
+        }
     }
 
     private void probeMember(RaftPeerId member) {
@@ -77,6 +86,7 @@ final class VoteConnections {
                 .build();
         try {
             var _ = requestVote(GuardedRpcType.getServices(division.getRaftServer()), request);
+            replyListener.accept(member);
         } catch (IOException | RuntimeException e) {
             // Either server may be closing.
             LOG.debug("cannot connect to member {}: {}", member, e.toString());

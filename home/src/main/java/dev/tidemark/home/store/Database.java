@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -249,6 +250,12 @@ final class Database implements AutoCloseable {
         } finally {
             db.releaseSnapshot(snapshot);
         }
+    }
+
+    long getTableBytes() {
+        return db.getLiveFilesMetaData().stream()
+                .mapToLong(LiveFileMetaData::size)
+                .sum();
     }
 
     List<String> listTableFiles() {

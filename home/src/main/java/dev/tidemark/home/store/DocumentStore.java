@@ -3,6 +3,8 @@ package dev.tidemark.home.store;
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.runtime.FileDisk;
+import dev.tidemark.core.runtime.UnreadableFileException;
 import dev.tidemark.home.consensus.LogPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +17,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
@@ -36,6 +40,11 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         T applyTo(Database database) throws RocksDBException;
     }
 
+    /** RocksDB's status does not tell a failed read from another I/O error; only its message does. */
+    private static final Pattern READ_ERROR = Pattern.compile("While (pread|reading)");
+
+    private static final Pattern DATABASE_FILE_NAME = Pattern.compile("\\d+\\.sst|MANIFEST-\\d+");
+
     private final Path directory;
     private final StoreOptions options;
     private final AppliedState emptyState;
@@ -48,6 +57,7 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     private @Nullable Database database;
     private long databaseNumber;
     private volatile @Nullable String ioError;
+    private volatile @Nullable String unreadableTableFile;
     private volatile AppliedState state;
     private volatile LogPosition durablePosition = LogPosition.NONE;
 
@@ -70,7 +80,10 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         this.corruptionListener = corruptionListener;
         this.state = emptyState;
         try {
-            databaseNumber = listDatabaseNumbers().stream().reduce(1L, Math::max);
+            Files.createDirectories(directory);
+            if (listDatabaseNumbers().isEmpty()) {
+                Files.createDirectory(directory.resolve("1"));
+            }
             openDatabase();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the document store " + directory + ": " + e, e);
@@ -137,6 +150,15 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
         });
     }
 
+    /** Returns the size of the table files, or 0 if the store is unusable. */
+    public long getTableBytes() {
+        try {
+            return useDatabase(Database::getTableBytes);
+        } catch (ApiException _) {
+            return 0;
+        }
+    }
+
     List<String> listTableFiles() {
         return useDatabase(Database::listTableFiles);
     }
@@ -167,14 +189,19 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     /** Replaces the state durably with the checkpoint, which is moved, or with the empty state if that is null. */
     public void replaceState(@Nullable Path checkpointDirectory) {
         reopenAfter(() -> {
-            databaseNumber++;
-            if (checkpointDirectory != null) {
-                Files.move(checkpointDirectory, getDatabaseDirectory(), StandardCopyOption.ATOMIC_MOVE);
+            Path nextDirectory = directory.resolve(Long.toString(readDatabaseNumber() + 1));
+            if (checkpointDirectory == null) {
+                Files.createDirectory(nextDirectory);
+            } else {
+                Files.move(checkpointDirectory, nextDirectory, StandardCopyOption.ATOMIC_MOVE);
             }
         });
     }
 
-    /** Returns to the durable state, as a restart would. Throws {@link UncheckedIOException} while the disk fails. */
+    /**
+     * Returns to the durable state, as a restart would. Throws {@link UncheckedIOException} while the disk fails, and
+     * {@link UnreadableFileException} while a file cannot be read.
+     */
     public void reopenDatabase() {
         reopenAfter(() -> {});
     }
@@ -186,8 +213,11 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
             closeDatabase();
             change.run();
             openDatabase();
-            if (ioError != null) {
-                throw new IOException(ioError);
+            String error = ioError;
+            if (error != null && READ_ERROR.matcher(error).find()) {
+                throw new UnreadableFileException(directory.toString(), new IOException(error));
+            } else if (error != null) {
+                throw new IOException(error);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot open the document store " + directory + ": " + e, e);
@@ -197,9 +227,12 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
     }
 
     private void openDatabase() throws IOException {
-        Files.createDirectories(getDatabaseDirectory());
-        IOUtils.fsync(directory, true);
-        IOUtils.fsync(directory.resolve(".."), true);
+        databaseNumber = readDatabaseNumber();
+        // RocksDB takes a database for missing if it cannot access CURRENT, and would replace it with an empty one.
+        options.database.setCreateIfMissing(
+                !listFileNames(getDatabaseDirectory()).contains("CURRENT"));
+        FileDisk.syncDirectory(directory);
+        FileDisk.syncDirectory(directory.resolve(".."));
         for (long number : listDatabaseNumbers()) {
             if (number != databaseNumber) {
                 IOUtils.rm(directory.resolve(Long.toString(number)));
@@ -213,17 +246,33 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
             database = new Database(getDatabaseDirectory(), options, false);
             state = database.readState(readOptions).orElse(emptyState);
             durablePosition = state.position();
+            // Opening reads little of a table file, so it succeeds despite a bad sector.
+            String fileName = unreadableTableFile;
+            if (fileName != null) {
+                database.verifyTableFile(fileName);
+                unreadableTableFile = null;
+            }
         } catch (RocksDBException e) {
-            reportFailure(e);
+            reportFailure(e, isCorruption(e) || isFileMissing(e));
         }
     }
 
+    private long readDatabaseNumber() throws IOException {
+        return listDatabaseNumbers().stream()
+                .max(Long::compare)
+                .orElseThrow(() -> new IOException(directory + " has no database"));
+    }
+
     private List<Long> listDatabaseNumbers() throws IOException {
-        try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
-            return paths.map(path -> path.getFileName().toString())
-                    .filter(name -> name.matches("\\d{1,18}"))
-                    .map(Long::valueOf)
-                    .toList();
+        return listFileNames(directory).stream()
+                .filter(name -> name.matches("\\d{1,18}"))
+                .map(Long::valueOf)
+                .toList();
+    }
+
+    private static List<String> listFileNames(Path parent) throws IOException {
+        try (Stream<Path> paths = Files.list(parent)) {
+            return paths.map(path -> path.getFileName().toString()).toList();
         }
     }
 
@@ -238,18 +287,44 @@ public final class DocumentStore implements DocumentReader, AutoCloseable {
                 return operation.applyTo(database);
             }
         } catch (RocksDBException e) {
-            reportFailure(e);
+            reportFailure(e, isCorruption(e));
         } finally {
             lock.readLock().unlock();
         }
         throw ApiException.unavailable("the document store of this log node has failed or is closed");
     }
 
-    /** A missing file counts as a corruption, which a peer's checkpoint repairs. */
-    private void reportFailure(RocksDBException failure) {
-        String detail = String.valueOf(failure.getMessage());
+    /** RocksDB also reports some failed file operations as a corruption. */
+    private static boolean isCorruption(RocksDBException failure) {
         Status status = failure.getStatus();
-        if ((status == null || status.getCode() != Status.Code.Corruption) && !detail.contains("No such file")) {
+        return status != null
+                && status.getCode() == Status.Code.Corruption
+                && !String.valueOf(failure.getMessage()).contains("IO error");
+    }
+
+    /** Returns whether the opening has failed on a file that a listing of the database's directory lacks too. */
+    private boolean isFileMissing(RocksDBException failure) {
+        String detail = String.valueOf(failure.getMessage());
+        Matcher fileName = DATABASE_FILE_NAME.matcher(detail);
+        try {
+            return detail.contains("No such file")
+                    && !detail.contains("for appending")
+                    && fileName.find()
+                    && !listFileNames(getDatabaseDirectory()).contains(fileName.group());
+        } catch (IOException | UncheckedIOException _) {
+            return false;
+        }
+    }
+
+    private void reportFailure(RocksDBException failure, boolean isCorruption) {
+        String detail = String.valueOf(failure.getMessage());
+        if (!isCorruption) {
+            Matcher fileName = DATABASE_FILE_NAME.matcher(detail);
+            if (READ_ERROR.matcher(detail).find()
+                    && fileName.find()
+                    && fileName.group().endsWith(".sst")) {
+                unreadableTableFile = fileName.group();
+            }
             ioError = "I/O error in the document store " + getDatabaseDirectory() + ": " + detail;
         } else if (corrupt.compareAndSet(false, true)) {
             corruptionListener.accept("corrupt document store " + getDatabaseDirectory() + ": " + detail);

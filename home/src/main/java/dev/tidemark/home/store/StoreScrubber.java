@@ -11,6 +11,7 @@ import java.util.Iterator;
  */
 public final class StoreScrubber implements AutoCloseable {
     private static final long BYTES_PER_MILLISECOND = 32 << 10;
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final DocumentStore store;
     private final Duration interval;
@@ -41,8 +42,8 @@ public final class StoreScrubber implements AutoCloseable {
             try {
                 step.run();
             } catch (ApiException _) {
-                // The store has failed, and will be reopened or replaced.
-                scheduleStep(interval, this::startPass);
+                // The store has failed, and will be reopened or replaced. The remaining files are still unverified.
+                scheduleStep(RETRY_DELAY, step);
             }
         });
     }

@@ -28,6 +28,8 @@ final class ListStateMachine implements ReplicatedStateMachine {
     volatile long ledTerm;
     volatile int installCount;
     volatile int clearCount;
+    volatile boolean corruptsCheckpoints;
+    volatile long storedBytes;
 
     private final StateFile<State> file;
     private final List<Long> values = new ArrayList<>();
@@ -86,6 +88,22 @@ final class ListStateMachine implements ReplicatedStateMachine {
         openFile(directory).writeValue(new State(position, values));
         new FileDisk(directory).replaceFile("large", MULTI_CHUNK_FILE);
         new FileDisk(directory).replaceFile("empty", new byte[0]);
+        if (corruptsCheckpoints) {
+            new FileDisk(directory).replaceFile("large", new byte[MULTI_CHUNK_FILE.length]);
+        }
+    }
+
+    @Override
+    public LogPosition verifyCheckpoint(Path directory) throws IOException {
+        if (Arrays.equals(Files.readAllBytes(directory.resolve("large")), new byte[MULTI_CHUNK_FILE.length])) {
+            throw new IOException("corrupt checkpoint " + directory);
+        }
+        return openFile(directory).readValue().orElseThrow().position();
+    }
+
+    @Override
+    public long getStoredBytes() {
+        return storedBytes;
     }
 
     @Override
@@ -107,6 +125,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
     public synchronized void clearState() {
         replaceState(new State(LogPosition.NONE, List.of()));
         requestFlush();
+        storedBytes = 0;
         clearCount++;
     }
 

@@ -49,4 +49,45 @@ class LogCheckpointTest {
             cluster.assertConverged();
         }
     }
+
+    @Test
+    void copiesFromAFollowerIfTheCheckpointOfTheLeaderIsCorrupt(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            Node lagging = isolateFollowerBeyondRetention(cluster);
+            cluster.awaitLeader().state().corruptsCheckpoints = true;
+            cluster.healPartition();
+            cluster.assertConverged();
+            assertThat(lagging.state().installCount).isPositive();
+            assertThat(lagging.state().violations).isEmpty();
+        }
+    }
+
+    @Test
+    void deletesAnObsoleteStateThatLeavesNoRoomForTheCheckpoint(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            Node lagging = isolateFollowerBeyondRetention(cluster);
+            MemberId id = cluster.getMemberId(lagging.name());
+            lagging.state().storedBytes = Long.MAX_VALUE / 2;
+            cluster.healPartition();
+            cluster.assertConverged();
+            assertThat(lagging.state().clearCount).isOne();
+            assertThat(cluster.getMemberId(lagging.name())).isEqualTo(id);
+        }
+    }
+
+    private static Node isolateFollowerBeyondRetention(LogCluster cluster) throws IOException {
+        cluster.settings.put(ConsensusSettings.RETENTION_BYTES.key(), "32kb");
+        cluster.settings.put(ConsensusSettings.MAX_RETENTION_BYTES.key(), "32kb");
+        cluster.startAll();
+        cluster.assertConverged();
+        String lagging = cluster.listFollowers().getFirst();
+        cluster.killNode(lagging);
+        cluster.writeValues(200, 1000);
+        for (Node node : cluster.listNodes()) {
+            await().ignoreExceptions()
+                    .until(() -> cluster.listLogFiles(node.name(), "log_.*").size() <= 8);
+        }
+        cluster.isolateNode(lagging);
+        return cluster.startNode(lagging);
+    }
 }

@@ -112,6 +112,21 @@ class LogDamageTest {
         }
     }
 
+    /** A directory in place of the temporary file fails each write of the term. Ratis deletes it at its next start. */
+    @Test
+    void electsALeaderAfterTheCandidatesHaveFailedToStoreTheirTerms(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.assertConverged();
+            for (String follower : cluster.listFollowers()) {
+                Files.createDirectory(
+                        cluster.listLogFiles(follower, "current").getFirst().resolve("raft-meta.tmp"));
+            }
+            cluster.killNode(cluster.awaitLeader().name());
+            cluster.assertConverged();
+        }
+    }
+
     @Test
     void survivesATornLastWriteOnEveryNode(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {

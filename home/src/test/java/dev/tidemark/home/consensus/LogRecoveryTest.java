@@ -10,6 +10,7 @@ import dev.tidemark.home.consensus.MemberIdentity.Group;
 import dev.tidemark.home.consensus.MemberStatus.Activity;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusRequest;
 import dev.tidemark.home.consensus.MemberStatus.MemberStatusResponse;
+import dev.tidemark.home.consensus.MemberWitness.Promises;
 import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
 
 /** The decisions of {@link LogRecovery} on a simulated network that delays and loses messages. */
 class LogRecoveryTest {
@@ -123,6 +125,44 @@ class LogRecoveryTest {
         assertThat(scenario.startRecovery(0, false)).noneMatch(String.class::isInstance);
     }
 
+    @Property(tries = 20, seed = SEED)
+    void neverVotesBelowTheEntriesThatItsWitnessHasConfirmed(@ForAll long seed) {
+        Scenario scenario = new Scenario(seed, 3);
+        IntStream.range(0, 3).forEach(node -> scenario.reportMember(node, Activity.INACTIVE, 1, new LogPosition(1, 5)));
+        scenario.setWitness(new Floors(1, new LogPosition(1, 12)), new LogPosition(1, 9));
+        assertThat(scenario.startRecovery(0, false))
+                .containsExactly(new Floors(1, new LogPosition(1, 12)), new Floors(1, new LogPosition(1, 9)));
+    }
+
+    @Property(tries = 20, seed = SEED)
+    void forcedRecoveryIgnoresTheWitness(@ForAll long seed) {
+        Scenario scenario = new Scenario(seed, 3);
+        IntStream.range(0, 3).forEach(node -> scenario.reportMember(node, Activity.INACTIVE, 1, new LogPosition(1, 5)));
+        scenario.setWitness(new Floors(1, new LogPosition(1, 9)), new LogPosition(1, 9));
+        assertThat(scenario.startRecovery(0, true)).containsExactly(new Floors(1, new LogPosition(1, 5)));
+    }
+
+    @Property(tries = 20, seed = SEED)
+    void prefersItsWitnessToTheUncommittedTailOfTheLeader(@ForAll long seed) {
+        Scenario scenario = new Scenario(seed, 3);
+        scenario.reportMember(0, Activity.INACTIVE, 1, new LogPosition(1, 5));
+        scenario.reportMember(1, Activity.LEADING, 1, new LogPosition(1, 9));
+        scenario.reportMember(2, Activity.INACTIVE, 1, new LogPosition(1, 5));
+        scenario.setWitness(new Floors(1, new LogPosition(1, 5)), new LogPosition(1, 5));
+        assertThat(scenario.startRecovery(0, false)).containsExactly(new Floors(1, new LogPosition(1, 5)));
+    }
+
+    @Property(tries = 20, seed = SEED)
+    void prefersItsWitnessToANewId(@ForAll long seed) {
+        Scenario scenario = new Scenario(seed, 5);
+        scenario.reportMember(0, Activity.INACTIVE, 2, new LogPosition(2, 5));
+        scenario.reportMember(1, Activity.LEADING, 2, new LogPosition(2, 9));
+        scenario.reportMember(2, Activity.FOLLOWING, 2, new LogPosition(2, 9));
+        scenario.reportMember(3, Activity.FOLLOWING, 2, new LogPosition(2, 9));
+        scenario.setWitness(new Floors(2, new LogPosition(2, 5)), new LogPosition(2, 5));
+        assertThat(scenario.startRecovery(0, false)).containsExactly(new Floors(2, new LogPosition(2, 5)));
+    }
+
     /** Nodes that report a given status, and the decisions of those that recover. */
     private static final class Scenario implements LogRecovery.Listener {
         private final Simulation simulation;
@@ -131,6 +171,7 @@ class LogRecoveryTest {
         private final Map<Integer, MemberStatus> statuses = new HashMap<>();
         private final List<Object> decisions = new ArrayList<>();
         private Group group;
+        private @Nullable Promises witness;
         private Runnable afterAnswerOfNode2 = () -> {};
 
         Scenario(long seed, int nodeCount) {
@@ -150,6 +191,11 @@ class LogRecoveryTest {
             reportStatus(node, new MemberStatus(identity, activity, term, log, group.founders()));
         }
 
+        void setWitness(Floors floors, LogPosition confirmedLog) {
+            witness =
+                    new Promises(MemberIdentity.ofMember(group.founders().getFirst(), group), 0, floors, confirmedLog);
+        }
+
         void reportEmpty(int node, boolean damaged) {
             MemberId id = group.founders().get(node);
             reportStatus(node, MemberStatus.ofEmpty(new MemberIdentity(id, null, damaged ? "corrupt" : null)));
@@ -160,7 +206,7 @@ class LogRecoveryTest {
                     Objects.requireNonNull(contexts.get(node)),
                     new MemberIncarnations(new SimulatedDisk()),
                     forced,
-                    null,
+                    witness,
                     this);
             return runRounds();
         }
@@ -195,7 +241,7 @@ class LogRecoveryTest {
                     if (node == 2) {
                         afterAnswerOfNode2.run();
                     }
-                    return CompletableFuture.completedFuture(new MemberStatusResponse(answer, Map.of()));
+                    return CompletableFuture.completedFuture(new MemberStatusResponse(answer, Map.of(), null));
                 });
             }
         }

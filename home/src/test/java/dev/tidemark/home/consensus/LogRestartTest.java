@@ -254,4 +254,25 @@ class LogRestartTest {
             cluster.assertConverged();
         }
     }
+
+    @Test
+    void votesForMembersThatHaveJoinedInItsAbsence(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 5)) {
+            cluster.hasWitnesses = true;
+            cluster.startAll();
+            cluster.assertConverged();
+            cluster.killNode("log0");
+            for (String rebooted : List.of("log1", "log2")) {
+                cluster.killNode(rebooted);
+                cluster.wipeDisk(rebooted + "-witness");
+                cluster.startNode(rebooted);
+                cluster.assertConverged();
+            }
+            cluster.killAll();
+            for (String name : List.of("log0", "log1", "log2")) {
+                cluster.startNode(name);
+            }
+            cluster.assertConverged();
+        }
+    }
 }

@@ -20,13 +20,16 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MemberGuardTest {
     private static final RaftGroupId GROUP_ID = RaftGroupId.randomId();
     private static final Floors FLOORS = new Floors(5, new LogPosition(4, 100));
 
-    private final MemberGuard guard =
-            new MemberGuard(RaftPeerId.valueOf("log0_new"), GROUP_ID, new MemberWitness(Settings.DEFAULTS));
+    private CompletableFuture<Boolean> syncResult = CompletableFuture.completedFuture(true);
+    private final MemberGuard guard = new MemberGuard(
+            RaftPeerId.valueOf("log0_new"), GROUP_ID, new MemberWitness(Settings.DEFAULTS), _ -> syncResult);
     private final List<AppendEntriesRequestProto> forwardedRequests = new ArrayList<>();
     private final List<CompletableFuture<AppendEntriesReplyProto>> serverReplies = new ArrayList<>();
     private final RaftServer server = (RaftServer) Proxy.newProxyInstance(
@@ -80,6 +83,19 @@ class MemberGuardTest {
         assertThat(resent).isNotDone();
         serverReplies.get(0).complete(AppendEntriesReplyProto.getDefaultInstance());
         assertThat(resent).isCompleted();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, SUCCESS", "false, NOT_LEADER"})
+    void awaitsTheSyncOfAnAppendThatRatisHasCompleted(
+            boolean synced, AppendEntriesReplyProto.AppendResult expectedResult) throws IOException {
+        guard.admitMember(FLOORS);
+        syncResult = new CompletableFuture<>();
+        CompletableFuture<AppendEntriesReplyProto> reply = guard.appendEntries(server, createAppend("log0_new", 5));
+        serverReplies.getFirst().complete(AppendEntriesReplyProto.getDefaultInstance());
+        assertThat(reply).isNotDone();
+        syncResult.complete(synced);
+        assertThat(reply.join().getResult()).isEqualTo(expectedResult);
     }
 
     @Test

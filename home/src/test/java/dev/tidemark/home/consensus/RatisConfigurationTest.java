@@ -26,7 +26,9 @@ class RatisConfigurationTest {
     void usesOnlyTheNodesAddressAndDirectory() {
         assertThat(GrpcConfigKeys.Server.host(properties)).isEqualTo("127.0.0.1");
         assertThat(RaftServerConfigKeys.storageDir(properties))
-                .containsExactly(Path.of("data").toAbsolutePath().toFile());
+                .containsExactly(
+                        Path.of("data").toAbsolutePath().toFile(),
+                        Path.of("data/unused").toAbsolutePath().toFile());
     }
 
     @Test

@@ -130,6 +130,30 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void replacesALeaderThatSendsHeartbeatsButCompletesNoAppend(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            Node leader = cluster.awaitLeader();
+            long term = leader.state().ledTerm;
+            synchronized (leader.state()) {
+                var _ = cluster.appendValue(leader, term, 8);
+                await().until(() -> cluster.listNodes().stream().anyMatch(node -> node.state().ledTerm > term));
+            }
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void replacesStalledRaftConnectionsBetweenResponsiveNodes(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.assertConverged();
+            cluster.getTopology().listLogNodes().forEach(cluster::stallConnections);
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
     void runsAsASingleNode(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 1)) {
             cluster.startAll();

@@ -20,6 +20,7 @@ import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.consensus.LogPosition;
 import dev.tidemark.home.write.Resolution;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -267,6 +268,44 @@ class DocumentStoreTest {
         store = openStore("store");
         assertThat(store.isUsable()).isTrue();
         assertThat(store.getState()).isEqualTo(AppliedState.createEmpty(TOPOLOGY));
+    }
+
+    @Test
+    void keepsItsStateIfACheckpointCannotBeMoved() {
+        writeDocuments(100);
+        assertThatThrownBy(() -> store.replaceState(directory.resolve("missing")))
+                .isInstanceOf(UncheckedIOException.class);
+        store.reopenDatabase();
+        assertThat(store.getState().seqNo()).isEqualTo(seqNo);
+        assertScanMatches(store, 0);
+    }
+
+    @Test
+    void keepsItsStateWhileItsDirectoryIsMissing() throws IOException {
+        writeDocuments(100);
+        flushStore();
+        String tableFile = store.listTableFiles().getFirst();
+        Files.move(directory.resolve("store"), directory.resolve("moved"));
+        assertThatThrownBy(() -> store.verifyTableFile(tableFile)).isInstanceOf(ApiException.class);
+        assertThat(corruptions).isEmpty();
+        assertThatThrownBy(store::reopenDatabase).isInstanceOf(UncheckedIOException.class);
+        Files.move(directory.resolve("moved"), directory.resolve("store"));
+        store.reopenDatabase();
+        assertScanMatches(store, 0);
+    }
+
+    /** A directory can be opened but not read, like a file with a bad sector. */
+    @Test
+    void reportsAnUnreadableFileAndCanBeCleared() throws IOException {
+        Path file = listFiles("CURRENT").getFirst();
+        Files.delete(file);
+        Files.createSymbolicLink(file, directory);
+        assertThatThrownBy(store::reopenDatabase)
+                .hasMessageStartingWith("cannot read")
+                .hasMessageContaining(file.toString());
+        assertThat(corruptions).isEmpty();
+        store.replaceState(null);
+        assertThat(store.isUsable()).isTrue();
     }
 
     private DocumentStore openStore(String name) {
