@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +148,7 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         Rebuild rebuild = getStartedRebuild(index);
         Generation previous = Optional.ofNullable(rebuild.fallback())
                 .flatMap(fallback -> index.findGeneration(fallback.generationNumber()))
+                .or(() -> findUnrecordedFallback(index, rebuild))
                 .orElseThrow(() -> createConflict(
                         index,
                         "has no generation before " + rebuild.generation()
@@ -172,6 +174,13 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                 null,
                 seqNo);
         return putRebuild(index, generations, index.activeGenerations(), rollback);
+    }
+
+    /** A catalog of format version 2 has no fallback. It is then the newest other generation that a region serves. */
+    private static Optional<Generation> findUnrecordedFallback(IndexMetadata index, Rebuild rebuild) {
+        return rebuild.fallback() == null && rebuild.rollbackSeqNo() == 0
+                ? index.generations().reversed().stream().skip(1).findFirst()
+                : Optional.empty();
     }
 
     /**
@@ -230,8 +239,9 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     }
 
     /**
-     * Makes a new generation, which every region must backfill, the only one of each index. It has the newest layout
-     * that a region serves, and a number above {@code highestNumber} and the catalog's.
+     * Replaces each generation with one of the same layout, which every region must backfill. The numbers are above
+     * {@code highestNumber} and the catalog's. A rebuild to which no region has switched is dropped; in any other, the
+     * regions that may cut over do so, and the others keep their layouts.
      */
     public Catalog replaceGenerations(int highestNumber) {
         int number = SKIPPED_GENERATION_COUNT
@@ -240,13 +250,65 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                                 index.getTargetGeneration().number(),
                                 index.rebuild() == null ? 0 : index.rebuild().generation()))
                         .reduce(highestNumber, Math::max);
+        return replaceIndexes(
+                catalog.indexes().stream().map(index -> renumberGenerations(settleRebuild(index), number)));
+    }
+
+    /** Ends the waits of a rebuild that a backfill of every generation makes needless. A new region joins the oldest layout. */
+    private IndexMetadata settleRebuild(IndexMetadata original) {
+        IndexMetadata index = isRebuildRevocable(original)
+                ? endRebuild(original, Rebuild.State.ABORTED, null).getIndex(original.name())
+                : original;
+        Rebuild rebuild = index.rebuild();
+        int oldestNumber = index.generations().stream()
+                .map(Generation::number)
+                .filter(index.activeGenerations()::containsValue)
+                .findFirst()
+                .orElseThrow();
+        List<String> regions = catalog.topology().listRegions();
         Map<String, Integer> activeGenerations = new LinkedHashMap<>();
-        catalog.topology().listRegions().forEach(region -> activeGenerations.put(region, number));
-        return replaceIndexes(catalog.indexes().stream().map(index -> {
-            Layout layout = index.getNewestActiveGeneration().layout();
-            Generation generation = createGeneration(number, layout, Generation.Source.HOME);
-            return index.withGenerations(List.of(generation), activeGenerations, null);
-        }));
+        for (String region : regions) {
+            activeGenerations.put(
+                    region,
+                    rebuild == null || rebuild.allowsCutover(region)
+                            ? index.getTargetGeneration().number()
+                            : index.activeGenerations().getOrDefault(region, oldestNumber));
+        }
+        return rebuild == null
+                ? index.withGenerations(index.generations(), activeGenerations, null)
+                : putRebuild(index, index.generations(), activeGenerations, rebuild.allowCutover(regions, _ -> false))
+                        .getIndex(index.name());
+    }
+
+    private IndexMetadata renumberGenerations(IndexMetadata index, int firstNumber) {
+        List<Integer> oldNumbers =
+                index.generations().stream().map(Generation::number).toList();
+        IntUnaryOperator renumber = number -> firstNumber + oldNumbers.indexOf(number);
+        List<Generation> generations = index.generations().stream()
+                .map(old -> createGeneration(renumber.applyAsInt(old.number()), old.layout(), Generation.Source.HOME))
+                .toList();
+        Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
+        activeGenerations.replaceAll((_, number) -> renumber.applyAsInt(number));
+        if (generations.size() == 1) {
+            return index.withGenerations(generations, activeGenerations, null);
+        }
+        Rebuild rebuild = getRebuild(index);
+        Rebuild.Fallback fallback = Optional.ofNullable(rebuild.fallback())
+                .filter(old -> oldNumbers.contains(old.generationNumber()))
+                .map(old -> new Rebuild.Fallback(renumber.applyAsInt(old.generationNumber()), old.retentionMillis()))
+                .orElse(null);
+        return index.withGenerations(
+                generations,
+                activeGenerations,
+                new Rebuild(
+                        generations.getLast().number() + (rebuild.state() == Rebuild.State.STARTED ? 0 : 1),
+                        rebuild.state(),
+                        rebuild.manualCutover(),
+                        rebuild.cutoverRegions(),
+                        rebuild.error(),
+                        rebuild.heldRegions(),
+                        fallback,
+                        rebuild.rollbackSeqNo()));
     }
 
     /** Returns the regions that do not serve the target generation yet. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.home.api.UpdateAliasesRequest;
 import java.util.Collections;
@@ -118,6 +119,53 @@ class CatalogEditorTest {
     void rejectsInvalidName(String name) {
         assertThatThrownBy(() -> createEditor(Catalog.createEmpty(TOPOLOGY)).createIndex(name, SINGLE_COPY))
                 .hasMessageStartingWith("Invalid index name");
+    }
+
+    @Test
+    void keepsACanaryAndItsRollbackWhenItReplacesGenerations() {
+        Catalog replaced = createEditor(createCanary()).replaceGenerations(0);
+        IndexMetadata index = replaced.getIndex("items");
+        assertThat(index.generations()).allMatch(generation -> generation.number() > 100);
+        assertThat(index.getActiveGeneration("eu").layout()).isEqualTo(SINGLE_COPY);
+        assertThat(index.getActiveGeneration("us").layout().shardCount()).isEqualTo(2);
+        assertThat(createEditor(replaced).cutOverRegion(index, "eu")).isSameAs(replaced);
+
+        Catalog rolledBack = createEditor(replaced).rollBackRebuild("items");
+        assertThat(createEditor(rolledBack)
+                        .replaceGenerations(0)
+                        .getIndex("items")
+                        .generations())
+                .map(Generation::layout)
+                .containsExactly(SINGLE_COPY);
+    }
+
+    @Test
+    void rollsBackACanaryWhoseCatalogRecordsNoFallback() {
+        Catalog canary = createCanary();
+        IndexMetadata index = canary.getIndex("items");
+        IndexMetadata stored = index.withGenerations(
+                index.generations(),
+                index.activeGenerations(),
+                CatalogEditor.getRebuild(index).withFallback(null));
+        Catalog rolledBack = createEditor(
+                        new Catalog(canary.seqNo(), canary.history(), TOPOLOGY, List.of(stored), canary.settings()))
+                .rollBackRebuild("items");
+        assertThat(rolledBack.getIndex("items").getTargetGeneration().layout()).isEqualTo(SINGLE_COPY);
+        assertThatThrownBy(() -> createEditor(rolledBack).rollBackRebuild("items"))
+                .hasMessageContaining("has no generation before");
+    }
+
+    /** Returns a catalog in which only the region {@code us} has switched to a layout of two shards. */
+    private static Catalog createCanary() {
+        Catalog created = createEditor(Catalog.createEmpty(TOPOLOGY)).createIndex("items", SINGLE_COPY);
+        Catalog begun = createEditor(created)
+                .beginRebuild(
+                        "items",
+                        new Layout(2, 0, false, "{}", "{}"),
+                        new RebuildOptions(Generation.Source.HOME, true),
+                        _ -> true);
+        Catalog allowed = createEditor(begun).allowCutover("items", "us");
+        return createEditor(allowed).cutOverRegion(allowed.getIndex("items"), "us");
     }
 
     private static CatalogEditor createEditor(Catalog catalog) {
