@@ -3,10 +3,12 @@ package dev.tidemark.cli;
 import dev.tidemark.core.Json;
 import dev.tidemark.tools.LiveDisplay;
 import dev.tidemark.tools.client.BulkWriter;
+import dev.tidemark.tools.client.RequestFailedException;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
+import dev.tidemark.tools.export.ExportTarget;
 import dev.tidemark.tools.load.DocumentReader;
 import dev.tidemark.tools.load.DocumentReader.Document;
 import dev.tidemark.tools.load.DocumentUpload;
@@ -82,19 +84,11 @@ final class LoadCommand implements Callable<Integer> {
         try (InputFile file = new InputFile(path, inputOptions, display::printMessage);
                 RestClient client = gateway.createClient()) {
             RestTarget target = gateway.openTarget(client);
-            RestResponse existing = target.execute(RestRequest.create("GET", getIndexPath() + "/_mapping"));
-            boolean indexExists = existing.status() != 404;
-            JsonNode mappings = indexExists ? getExistingMappings(existing) : chooseMappings(file, display);
-            DocumentReader reader = new DocumentReader(file, mappings, display::printMessage);
-            if (overwrite && reader.hasVersionField()) {
-                throw new IllegalArgumentException("--overwrite cannot be combined with a version field");
-            }
             Consumer<Row.Rejected> rejectionPrinter =
                     row -> display.printMessage(path + ": line " + row.lineNumber() + " rejected: " + row.reason());
-            if (!dryRun && !indexExists) {
-                createIndex(target, mappings);
-                display.printMessage("created index [" + indexName + "]");
-            }
+            DocumentReader reader = file.findExportHeader().isPresent()
+                    ? openExportReader(file, display)
+                    : prepareReader(file, target, display);
             long rejectedCount = dryRun
                     ? printDocuments(reader, rejectionPrinter)
                     : uploadDocuments(file, reader, target, display, rejectionPrinter);
@@ -102,18 +96,69 @@ final class LoadCommand implements Callable<Integer> {
         }
     }
 
+    private DocumentReader openExportReader(InputFile file, LiveDisplay display) throws IOException {
+        if (definesIndex() || overwrite) {
+            throw new IllegalArgumentException(
+                    "an export has its own definition and versions; omit --mappings, --type, --shards and --overwrite");
+        }
+        return new DocumentReader(file, Json.MAPPER.createObjectNode(), display::printMessage);
+    }
+
+    /** Creates a missing index once the first rows have proved readable. */
+    private DocumentReader prepareReader(InputFile file, RestTarget target, LiveDisplay display) throws IOException {
+        RestRequest mappingRequest = RestRequest.create("GET", getIndexPath() + "/_mapping");
+        RestResponse existing = sendWithRetries(target, mappingRequest, display);
+        boolean indexExists = existing.status() != 404;
+        JsonNode mappings = indexExists ? getExistingMappings(existing) : chooseMappings(file, display);
+        if (indexExists && definesIndex()) {
+            throw new IllegalArgumentException("index [" + indexName
+                    + "] exists; omit --mappings, --type and --shards, or change them with 'rebuild'");
+        }
+        DocumentReader reader = new DocumentReader(file, mappings, display::printMessage);
+        if (overwrite && reader.hasVersionField()) {
+            throw new IllegalArgumentException("--overwrite cannot be combined with a version field");
+        }
+        if (dryRun || indexExists || createIndex(target, mappings, display)) {
+            return reader;
+        }
+        refreshIndex(target);
+        JsonNode existingMappings = getExistingMappings(sendWithRetries(target, mappingRequest, display));
+        return new DocumentReader(file, existingMappings, display::printMessage);
+    }
+
+    private boolean definesIndex() {
+        return mappingsFile != null || shardCount != null || inputOptions.hasFieldTypes();
+    }
+
+    /** Prints the first failure, so that a wrong {@code --url} shows at once. */
+    private static RestResponse sendWithRetries(RestTarget target, RestRequest request, LiveDisplay display)
+            throws IOException {
+        String failure;
+        try {
+            RestResponse response = target.execute(request);
+            if (!RestTarget.isRetryable(response.status())) {
+                return response;
+            }
+            failure = response.describe();
+        } catch (RequestFailedException e) {
+            failure = e.getMessage();
+        }
+        display.printMessage(failure + "; retrying for " + RETRY_TIMEOUT.toSeconds() + " s");
+        return target.executeWithRetries(request, RETRY_TIMEOUT);
+    }
+
+    private void refreshIndex(RestTarget target) throws IOException {
+        target.executeWithRetries(RestRequest.create("POST", getIndexPath() + "/_refresh"), RETRY_TIMEOUT)
+                .requireJson();
+    }
+
     private String getIndexPath() {
         return "/" + RestRequest.encodeSegment(indexName);
     }
 
-    private JsonNode getExistingMappings(RestResponse response) throws IOException {
+    private static JsonNode getExistingMappings(RestResponse response) throws IOException {
         // The only key is the name of the index, for which indexName may be an alias.
-        JsonNode mappings = response.requireJson().iterator().next().required("mappings");
-        if (mappingsFile != null || shardCount != null || inputOptions.hasFieldTypes()) {
-            throw new IllegalArgumentException("index [" + indexName
-                    + "] exists; omit --mappings, --type and --shards, or change them with 'rebuild'");
-        }
-        return mappings;
+        return response.requireJson().iterator().next().required("mappings");
     }
 
     private JsonNode chooseMappings(InputFile file, LiveDisplay display) throws IOException {
@@ -128,12 +173,20 @@ final class LoadCommand implements Callable<Integer> {
         return mappings;
     }
 
-    private void createIndex(RestTarget target, JsonNode mappings) throws IOException {
+    /** Returns false if an earlier attempt or another client has created the index. */
+    private boolean createIndex(RestTarget target, JsonNode mappings, LiveDisplay display) throws IOException {
         ObjectNode body = Json.MAPPER.createObjectNode().set("mappings", mappings);
         if (shardCount != null) {
             body.putObject("settings").put("number_of_shards", shardCount);
         }
-        target.execute(RestRequest.create("PUT", getIndexPath(), body)).requireJson();
+        RestResponse response = sendWithRetries(target, RestRequest.create("PUT", getIndexPath(), body), display);
+        if (response.status() == 400 && response.describe().contains("resource_already_exists_exception")) {
+            display.printMessage("index [" + indexName + "] exists by now, and keeps its mappings");
+            return false;
+        }
+        response.requireJson();
+        display.printMessage("created index [" + indexName + "]");
+        return true;
     }
 
     private long printDocuments(DocumentReader reader, Consumer<Row.Rejected> rejectionPrinter) throws IOException {
@@ -157,8 +210,20 @@ final class LoadCommand implements Callable<Integer> {
             throws IOException {
         Versioning versioning =
                 overwrite ? Versioning.OVERWRITE : reader.hasVersionField() ? Versioning.EXTERNAL : Versioning.INITIAL;
-        DocumentUpload upload =
-                new DocumentUpload(new BulkWriter(target, RETRY_TIMEOUT), indexName, versioning, rejectionPrinter);
+        JsonNode exportHeader = file.findExportHeader().orElse(null);
+        ExportTarget export =
+                exportHeader == null ? null : new ExportTarget(target, exportHeader, indexName, display::printMessage);
+        if (export != null) {
+            // Home may lack the alias, or have it on another index.
+            indexName = export.getIndexName();
+            export.prepareIndex();
+        }
+        DocumentUpload upload = new DocumentUpload(
+                new BulkWriter(target, RETRY_TIMEOUT),
+                indexName,
+                versioning,
+                export == null ? null : export.getSharedSeqNo(),
+                rejectionPrinter);
         long startNanos = System.nanoTime();
         try {
             upload.uploadAll(
@@ -168,8 +233,10 @@ final class LoadCommand implements Callable<Integer> {
         } finally {
             display.finishWith(List.of(formatTotals(upload.getTotals(), startNanos)));
         }
-        target.executeWithRetries(RestRequest.create("POST", getIndexPath() + "/_refresh"), RETRY_TIMEOUT)
-                .requireJson();
+        refreshIndex(target);
+        if (export != null) {
+            export.finishIndex();
+        }
         return upload.getTotals().rejectedCount();
     }
 

@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
+import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.home.backup.Backup;
 import dev.tidemark.home.backup.LogNodeRestore;
 import dev.tidemark.tools.setup.KnownSettings;
@@ -96,7 +97,7 @@ final class RestoreCommand implements Callable<Integer> {
                     output.println("renamed the previous data to " + replaced);
                 }
                 Files.move(partial, directory, StandardCopyOption.ATOMIC_MOVE);
-                IOUtils.fsync(target.dataDirectory, true);
+                FileDisk.syncDirectory(target.dataDirectory);
                 output.println("restored " + BackupCommand.describeBackup(backup));
                 output.println("log node [" + node.name() + "] continues after seq_no " + seqNo);
             } finally {

@@ -32,6 +32,10 @@ import tools.jackson.databind.JsonNode;
 /** Loses home's log in three ways, on one cluster, and follows the documented procedure after each. */
 class BackupIT {
     private static final String REMOTE = "us-west";
+    private static final String ONE_SHARD = "{\"settings\": {\"number_of_shards\": 1}}";
+    /** A source that changes if it is parsed and written again. */
+    private static final String LITERAL_SOURCE = "{\"title\": \"lamp \\ud83d\", \"codes\": [1e3, -0.0, 1e9999999999]}";
+
     private static final String TWO_SHARDS = "{\"settings\": {\"number_of_shards\": 2}}";
 
     private static TestCluster cluster;
@@ -59,9 +63,12 @@ class BackupIT {
         Map<String, Long> expected = new TreeMap<>();
         long savedSeqNo = putDocument(expected, "items", "first");
         cluster.createIndex("exported", "{\"mappings\": {\"_source\": {\"excludes\": \"cost\"}}}");
-        for (String id : List.of("kept", "changed", "deleted")) {
+        for (String id : List.of("kept", "changed", "deleted", "rewritten", "relisted")) {
             cluster.execute(HOME, "PUT", "/exported/_doc/" + id, "{}");
         }
+        cluster.execute(HOME, "DELETE", "/exported/_doc/relisted", "");
+        cluster.createIndex("recreated", ONE_SHARD);
+        cluster.execute(HOME, "PUT", "/recreated/_doc/old", "{}");
         Path backup = processes.getDirectory().resolve("backup");
         CompletableFuture<String> command =
                 CompletableFuture.supplyAsync(() -> runCommand(0, "backup", "--url", getUrl(), "--to", backup));
@@ -75,6 +82,8 @@ class BackupIT {
         cluster.execute(
                 HOME, "PUT", "/exported/_doc/changed?version=70&version_type=external", "{\"price\":1.50,\"cost\":1}");
         cluster.execute(HOME, "DELETE", "/exported/_doc/deleted", "");
+        changeExportedIndexes();
+        assertThat(exportIndex(1, backup, "exported")).contains("the region follows home");
         View lost = writeLostRecords();
 
         assertThat(restoreNode(1, backup, logNodes.getFirst(), "--replace")).contains("in use by another process");
@@ -90,10 +99,12 @@ class BackupIT {
         assertThat(putDocument(expected, "items", "after-restore")).isGreaterThan(lost.watermark());
         checkRefusedFreshness("items");
 
-        Path exportFile = processes.getDirectory().resolve("exported.ndjson");
-        assertThat(runCommand(
-                        0, "export", "--url", getUrl(), "--backup", backup, "--index", "exported", "--to", exportFile))
-                .contains("exported 1 documents and 1 deletes");
+        assertThat(exportIndex(0, backup, "shop")).contains("exported 3 documents and 2 deletes");
+        exportIndex(0, backup, "recreated");
+        assertThat(exportIndex(0, backup, "lost")).contains("exported 0 documents and 0 deletes");
+        assertThat(loadExport(1, "shop")).contains("after the re-seed");
+        cluster.execute(HOME, "PUT", "/exported/_doc/rewritten", "{\"state\":\"newer\"}");
+
         processes.cutRegion(REMOTE);
         waitFor("the re-seed").until(() -> send(HOME, "POST", "/_reseed", "").status() == 202);
         awaitReseed(HOME, "items", lost, expected);
@@ -103,7 +114,7 @@ class BackupIT {
         assertThat(send(REMOTE, "GET", "/lost/_count", "").status()).isEqualTo(404);
         checkLiveCluster("items", expected);
 
-        runCommand(0, "load", "--url", getUrl(), "--index", "exported", exportFile);
+        checkLoadedExports();
         assertThat(new String(send(HOME, "GET", "/exported/_doc/changed", "").body(), StandardCharsets.UTF_8))
                 .contains("\"_version\":70", "{\"price\":1.50}");
         assertThat(send(HOME, "POST", "/exported/_search", "{\"_source\": {\"ignore_mapping\": true}}")
@@ -157,6 +168,46 @@ class BackupIT {
         logNodes.forEach(node -> processes.startNode(node, false));
 
         checkLiveCluster("orders", expected);
+    }
+
+    private static void changeExportedIndexes() throws IOException {
+        cluster.execute(HOME, "PUT", "/exported/_alias/shop", "");
+        cluster.execute(HOME, "PUT", "/exported/_settings", "{\"allow_recreate\": true}");
+        cluster.execute(HOME, "PUT", "/exported/_create/relisted", LITERAL_SOURCE);
+        cluster.execute(HOME, "PUT", "/exported/_doc/rewritten?version=9&version_type=external", "{}");
+        cluster.execute(HOME, "PUT", "/exported/_doc/transient", "{}");
+        cluster.execute(HOME, "DELETE", "/exported/_doc/transient", "");
+        cluster.execute(HOME, "DELETE", "/recreated", "");
+        cluster.createIndex("recreated", ONE_SHARD);
+        cluster.execute(HOME, "PUT", "/recreated/_doc/new", "{\n}");
+    }
+
+    private static void checkLoadedExports() throws IOException {
+        for (int loadCount = 0; loadCount < 2; loadCount++) {
+            assertThat(loadExport(1, "shop")).contains("[rewritten] was written again", "4 saved", "1 rejected");
+            loadExport(0, "recreated");
+        }
+        assertThat(loadExport(0, "lost")).contains("created index [lost]");
+        assertThat(send(HOME, "GET", "/shop/_doc/rewritten", "").body())
+                .asString()
+                .contains("newer");
+        assertThat(send(HOME, "POST", "/shop/_search", "{\"_source\": {\"ignore_mapping\": true}}")
+                        .body())
+                .asString()
+                .contains(LITERAL_SOURCE);
+        assertThat(send(HOME, "PUT", "/shop/_doc/transient", "{}").status()).isEqualTo(410);
+        assertThat(readView(HOME, "recreated").seqNosById()).containsOnlyKeys("new");
+    }
+
+    private static String exportIndex(int expectedExitCode, Path backup, String index) {
+        Path file = processes.getDirectory().resolve(index + ".ndjson");
+        return runCommand(
+                expectedExitCode, "export", "--url", getUrl(), "--backup", backup, "--index", index, "--to", file);
+    }
+
+    private static String loadExport(int expectedExitCode, String index) {
+        Path file = processes.getDirectory().resolve(index + ".ndjson");
+        return runCommand(expectedExitCode, "load", "--url", getUrl(), "--index", index, file);
     }
 
     /** Makes changes that the backup lacks, among them a rebuild, and returns the resulting view of every region. */

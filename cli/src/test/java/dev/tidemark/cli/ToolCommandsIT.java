@@ -113,6 +113,29 @@ class ToolCommandsIT {
                 .isEqualTo(3);
     }
 
+    @Test
+    void loadReplacesOnlyLoadedDocumentsAndContinuesPastADeletedId() throws IOException {
+        String url = "--url="
+                + cluster.getProcesses()
+                        .getEndpoints()
+                        .getRegion(REMOTE)
+                        .gateways()
+                        .getFirst();
+        cluster.createIndex("mixed", "{\"settings\": {\"number_of_shards\": 1, \"skip_writes_to_deleted\": true}}");
+        cluster.execute(REMOTE, "PUT", "/mixed/_doc/api?refresh=true", "{\"state\": \"sold\"}");
+        Path file = Files.writeString(directory.resolve("mixed.csv"), "id,state\napi,available\nfile,available\n");
+        assertThat(runCommand(1, "load --index mixed", url, file.toString())).contains("line 2 rejected", "1 saved");
+
+        Files.writeString(file, "id,state\nfile,sold\n");
+        assertThat(runCommand(0, "load --index mixed", url, file.toString())).contains("1 saved");
+
+        cluster.execute(REMOTE, "DELETE", "/mixed/_doc/api", "");
+        Files.writeString(file, "id,state\napi,available\nfile,reserved\n");
+        assertThat(runCommand(1, "load --index mixed --overwrite", url, file.toString()))
+                .contains("line 2 rejected: document_deleted_exception", "1 saved");
+        cluster.execute(REMOTE, "DELETE", "/mixed", "");
+    }
+
     static String runCommand(int expectedExitCode, String words, String... furtherArguments) {
         List<String> arguments = new ArrayList<>(List.of(words.split(" ", -1)));
         arguments.addAll(List.of(furtherArguments));

@@ -9,6 +9,7 @@ import dev.tidemark.gateway.admin.BackupRoutes;
 import dev.tidemark.gateway.admin.CatRoutes;
 import dev.tidemark.gateway.admin.ClusterRoutes;
 import dev.tidemark.gateway.admin.HealthRoutes;
+import dev.tidemark.gateway.admin.HistoryRoutes;
 import dev.tidemark.gateway.admin.HomeCalls;
 import dev.tidemark.gateway.admin.IndexRoutes;
 import dev.tidemark.gateway.admin.MembershipRoutes;
@@ -66,6 +67,7 @@ public final class GatewayRole implements AutoCloseable {
         routes.addAll(new CatRoutes(reader, protocol, reads).listRoutes());
         routes.addAll(new RebuildRoutes(homeCalls).listRoutes());
         routes.addAll(new BackupRoutes(context, homeCalls).listRoutes());
+        routes.addAll(new HistoryRoutes(context, homeCalls, waiter).listRoutes());
         routes.addAll(new HealthRoutes(context, reader, waiter).listRoutes());
         routes.addAll(new SettingsRoutes(homeCalls, RUNTIME_SETTINGS).listRoutes());
         routes.addAll(new MembershipRoutes(homeCalls).listRoutes());

@@ -91,6 +91,7 @@ public final class RelayRole implements AutoCloseable {
     private void startFeed(RoleContext context, SegmentLog log, HomeClient home, RelayObserver observer) {
         log.setRetentionFloor(observer::getReplayFloorSeqNo);
         log.setSyncListener(checkpoint -> observer.onSyncedTick(checkpoint.tick()));
+        context.endpoint().onRequest(DeleteScan.class, context.loop(), (_, scan) -> scan.readPage(log));
         RelayFeed feed = new RelayFeed(context, log, observer::onCatalog);
         observer.onSyncedTick(log.getCheckpoint().tick());
         linkStatus = feed.getLinkStatus();

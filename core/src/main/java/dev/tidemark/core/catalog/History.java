@@ -35,6 +35,22 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
                 && !listEpochsThrough(commonSeqNo).equals(other.listEpochsThrough(commonSeqNo));
     }
 
+    /**
+     * Returns the last position, at most {@code seqNo}, through which this history and {@code other} have the same
+     * records. Both must be known through that position, as a running home's is.
+     */
+    public long findCommonSeqNo(long seqNo, History other) {
+        int commonCount = 0;
+        while (commonCount < Math.min(epochs.size(), other.epochs.size())
+                && epochs.get(commonCount).equals(other.epochs.get(commonCount))) {
+            commonCount++;
+        }
+        return Stream.concat(
+                        epochs.stream().skip(commonCount), other.epochs.stream().skip(commonCount))
+                .mapToLong(epoch -> epoch.firstSeqNo() - 1)
+                .reduce(seqNo, Math::min);
+    }
+
     public History appendEpoch(long id, long firstSeqNo) {
         return new History(
                 Stream.concat(epochs.stream(), Stream.of(new Epoch(id, firstSeqNo)))

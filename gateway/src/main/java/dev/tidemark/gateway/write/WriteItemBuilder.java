@@ -40,6 +40,7 @@ final class WriteItemBuilder {
     private @Nullable Long version;
     private @Nullable Long ifSeqNo;
     private @Nullable Long ifPrimaryTerm;
+    private @Nullable Long ifMaxSeqNo;
     private @Nullable ApiError error;
 
     WriteItemBuilder(WriteOperation.Type type, @Nullable String indexName, @Nullable String id) {
@@ -68,6 +69,7 @@ final class WriteItemBuilder {
                     versionType = RestRequest.parseValue(name, value, WriteItemBuilder::parseVersionType);
                 case "if_seq_no" -> ifSeqNo = RestRequest.parseValue(name, value, Long::valueOf);
                 case "if_primary_term" -> ifPrimaryTerm = RestRequest.parseValue(name, value, Long::valueOf);
+                case "if_max_seq_no" -> ifMaxSeqNo = RestRequest.parseValue(name, value, Long::valueOf);
                 case "op_type" -> setOperationType(value);
                 // Home merges an update inside the total order, so there is never a conflict to retry.
                 case "retry_on_conflict" -> RestRequest.parseValue(name, value, Integer::parseUnsignedInt);
@@ -103,8 +105,11 @@ final class WriteItemBuilder {
     }
 
     WriteItem buildItem(int bodyStart, int bodyEnd, Limits limits) {
-        boolean conditional =
-                versionType != VersionType.INTERNAL || version != null || ifSeqNo != null || ifPrimaryTerm != null;
+        boolean conditional = versionType != VersionType.INTERNAL
+                || version != null
+                || ifSeqNo != null
+                || ifPrimaryTerm != null
+                || ifMaxSeqNo != null;
         try {
             checkIndexName();
             if (id == null
@@ -119,7 +124,7 @@ final class WriteItemBuilder {
             failItem(e);
         }
         WriteCondition condition =
-                conditional ? new WriteCondition(versionType, version, ifSeqNo, ifPrimaryTerm) : null;
+                conditional ? new WriteCondition(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo) : null;
         return new WriteItem(type, indexName == null ? "" : indexName, id, condition, bodyStart, bodyEnd, error);
     }
 

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 public final class WriteRoutes {
     private static final Set<String> REQUEST_PARAMETERS = Set.of("refresh", "timeout", "wait_for_active_shards");
     private static final Set<String> CONDITION_PARAMETERS =
-            Set.of("version", "version_type", "if_seq_no", "if_primary_term");
+            Set.of("version", "version_type", "if_seq_no", "if_primary_term", "if_max_seq_no");
 
     private final WriteForwarder forwarder;
     private final RegionWaiter waiter;

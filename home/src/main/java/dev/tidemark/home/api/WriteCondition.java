@@ -2,13 +2,24 @@ package dev.tidemark.home.api;
 
 import org.jspecify.annotations.Nullable;
 
-/** The {@code version}, {@code version_type}, {@code if_seq_no} and {@code if_primary_term} of a write. */
+/**
+ * The {@code version}, {@code version_type}, {@code if_seq_no}, {@code if_primary_term} and {@code if_max_seq_no} of a
+ * write.
+ *
+ * @param ifMaxSeqNo the write fails if it would replace a write with a higher {@code seq_no}
+ */
 public record WriteCondition(
         VersionType versionType,
         @Nullable Long version,
         @Nullable Long ifSeqNo,
-        @Nullable Long ifPrimaryTerm) {
+        @Nullable Long ifPrimaryTerm,
+        @Nullable Long ifMaxSeqNo) {
     public static final WriteCondition NONE = new WriteCondition(VersionType.INTERNAL, null, null, null);
+
+    public WriteCondition(
+            VersionType versionType, @Nullable Long version, @Nullable Long ifSeqNo, @Nullable Long ifPrimaryTerm) {
+        this(versionType, version, ifSeqNo, ifPrimaryTerm, null);
+    }
 
     /** Who assigns the version. */
     public enum VersionType {

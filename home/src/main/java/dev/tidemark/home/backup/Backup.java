@@ -1,5 +1,6 @@
 package dev.tidemark.home.backup;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
@@ -61,7 +62,7 @@ public record Backup(Path directory, Manifest manifest) {
             Manifest manifest = new Manifest(id, createdEpochSecond, state.seqNo(), indexNames, files);
             getManifestFile(partial).writeValue(manifest);
             Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
-            IOUtils.fsync(target.resolve(".."), true);
+            FileDisk.syncDirectory(target.resolve(".."));
             return new Backup(target, manifest);
         } finally {
             IOUtils.rm(partial);
@@ -76,9 +77,12 @@ public record Backup(Path directory, Manifest manifest) {
         return new Backup(directory, getManifestFile(directory).readValue().orElseThrow());
     }
 
-    /** An index that the backup lacks has no documents. */
-    public void scanDocuments(String indexName, IOConsumer<List<DocumentRecord>> consumer) throws IOException {
-        StoreCheckpoint.scanDocuments(directory.resolve(STORE_NAME), indexName, consumer);
+    public Catalog readCatalog() throws IOException {
+        return StoreCheckpoint.readState(directory.resolve(STORE_NAME)).catalog();
+    }
+
+    public void scanDocuments(long indexId, IOConsumer<List<DocumentRecord>> consumer) throws IOException {
+        StoreCheckpoint.scanDocuments(directory.resolve(STORE_NAME), indexId, consumer);
     }
 
     public long getByteCount() {
@@ -102,7 +106,7 @@ public record Backup(Path directory, Manifest manifest) {
             }
             IOUtils.fsync(target, false);
         }
-        IOUtils.fsync(targetDirectory, true);
+        FileDisk.syncDirectory(targetDirectory);
     }
 
     private void readVerifiedFile(Entry expected, OutputStream output) throws IOException {

@@ -6,6 +6,7 @@ import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.home.HomeRole;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.config.HomeSettings;
@@ -51,7 +52,7 @@ public record LogNodeRestore(Backup backup, ClusterConfig config, boolean replac
         IOUtils.rm(checkpoint);
         new RestoredGroup(groupId, state.catalog().topology())
                 .writeMemberFiles(node.name(), directory.resolve(HomeRole.RAFT_DIRECTORY));
-        IOUtils.fsync(directory, true);
+        FileDisk.syncDirectory(directory);
         return state.seqNo();
     }
 

@@ -1,7 +1,6 @@
 package dev.tidemark.home.store;
 
 import dev.tidemark.channel.backfill.BackfillRequest;
-import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import java.io.IOException;
@@ -21,23 +20,28 @@ public final class StoreCheckpoint {
     private StoreCheckpoint() {}
 
     /** Passes all documents and tombstones of an index in {@code directory} to {@code consumer}, a few megabytes at a time. */
-    public static void scanDocuments(Path directory, String indexName, IOConsumer<List<DocumentRecord>> consumer)
+    public static void scanDocuments(Path directory, long indexId, IOConsumer<List<DocumentRecord>> consumer)
             throws IOException {
         try (StoreOptions options = new StoreOptions(MEMORY_BYTES, () -> {});
-                Database database = new Database(directory, options, true);
-                ReadOptions readOptions = new ReadOptions()) {
-            IndexMetadata index = database.readState(readOptions)
-                    .orElseThrow()
-                    .catalog()
-                    .findIndex(indexName)
-                    .orElse(null);
-            for (long startHash = 0; index != null && startHash < HashRange.HASH_COUNT; ) {
+                Database database = new Database(directory, options, true)) {
+            for (long startHash = 0; startHash < HashRange.HASH_COUNT; ) {
                 HashRange range = new HashRange(startHash, HashRange.HASH_COUNT);
-                RangeScan scan = database.scanRange(new BackfillRequest(index.id(), range, 0, 0, SCAN_BYTES), 0)
+                RangeScan scan = database.scanRange(new BackfillRequest(indexId, range, 0, 0, SCAN_BYTES), 0)
                         .orElseThrow();
                 consumer.accept(scan.records());
                 startHash = scan.range().end();
             }
+        } catch (RocksDBException e) {
+            throw new IOException("corrupt checkpoint " + directory + ": " + e.getMessage(), e);
+        }
+    }
+
+    public static AppliedState readState(Path directory) throws IOException {
+        try (StoreOptions options = new StoreOptions(MEMORY_BYTES, () -> {});
+                Database database = new Database(directory, options, true);
+                ReadOptions readOptions = new ReadOptions()) {
+            return database.readState(readOptions)
+                    .orElseThrow(() -> new IOException("the checkpoint " + directory + " holds no state"));
         } catch (RocksDBException e) {
             throw new IOException("corrupt checkpoint " + directory + ": " + e.getMessage(), e);
         }

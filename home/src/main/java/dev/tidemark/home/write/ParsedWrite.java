@@ -11,6 +11,7 @@ import dev.tidemark.home.store.DocumentKey;
 import dev.tidemark.home.store.DocumentState;
 import dev.tidemark.home.store.DocumentState.Kind;
 import dev.tidemark.home.store.SourceDelta;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,12 +63,19 @@ public final class ParsedWrite {
 
     /** Returns whether {@link #resolveWrite} needs the source of a live document. */
     public boolean needsSource() {
-        return update != null;
+        return update != null
+                || (operation.type() == WriteOperation.Type.INDEX
+                        && condition.ifMaxSeqNo() != null
+                        && condition.version() != null);
     }
 
     /** Returns what this write does to a document in state {@code current}. A pure function. */
     public Resolution resolveWrite(DocumentState current) {
         try {
+            if (condition.ifMaxSeqNo() != null && isAlreadyApplied(current)) {
+                return new Resolution.Unchanged(
+                        new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
+            }
             if (operation.type() == WriteOperation.Type.DELETE) {
                 checkSeqNo(current);
                 Outcome outcome = current.kind() == Kind.LIVE ? Outcome.DELETED : Outcome.NOT_FOUND;
@@ -167,9 +175,23 @@ public final class ParsedWrite {
         return externalVersion;
     }
 
+    /** A write with {@code if_max_seq_no} must not conflict with an earlier transmission of itself. */
+    private boolean isAlreadyApplied(DocumentState current) {
+        Long version = condition.version();
+        return operation.type() == WriteOperation.Type.DELETE
+                ? current.kind() == Kind.DELETED && (version == null || version <= current.version())
+                : version != null && version == current.version() && Arrays.equals(current.source(), operation.body());
+    }
+
     private void checkSeqNo(DocumentState current) {
         Long ifSeqNo = condition.ifSeqNo();
+        Long ifMaxSeqNo = condition.ifMaxSeqNo();
         boolean live = current.kind() == Kind.LIVE;
+        if (ifMaxSeqNo != null
+                && current.seqNo() > ifMaxSeqNo
+                && (live || operation.type() != WriteOperation.Type.DELETE)) {
+            throw createConflict("current seqNo [" + current.seqNo() + "] is above if_max_seq_no [" + ifMaxSeqNo + "]");
+        }
         if (ifSeqNo == null
                 || (live && ifSeqNo == current.seqNo() && Objects.equals(condition.ifPrimaryTerm(), PRIMARY_TERM))) {
             return;
@@ -185,9 +207,9 @@ public final class ParsedWrite {
                 409, "version_conflict_engine_exception", "[" + key.id() + "]: version conflict, " + reason);
     }
 
-    /** A write with {@code if_seq_no} is never skipped, because its success would mean that the condition held. */
+    /** A write with a condition on {@code seq_no} is never skipped, because its success would mean that the condition held. */
     private boolean skipsDeletedId() {
-        return index.getDeletedIdPolicy().skipWrites() && condition.ifSeqNo() == null;
+        return index.getDeletedIdPolicy().skipWrites() && condition.ifSeqNo() == null && condition.ifMaxSeqNo() == null;
     }
 
     private Resolution resolveFinalDelete(DocumentState tombstone) {

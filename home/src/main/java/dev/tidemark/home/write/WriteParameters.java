@@ -26,6 +26,14 @@ final class WriteParameters {
         Long version = condition.version();
         Long ifSeqNo = condition.ifSeqNo();
         Long ifPrimaryTerm = condition.ifPrimaryTerm();
+        Long ifMaxSeqNo = condition.ifMaxSeqNo();
+        if (ifMaxSeqNo != null) {
+            checkParameter(
+                    ifMaxSeqNo >= 0
+                            && ifSeqNo == null
+                            && (type == WriteOperation.Type.INDEX || type == WriteOperation.Type.DELETE),
+                    "if_max_seq_no must be non-negative, and needs an index or delete operation without if_seq_no");
+        }
         if (external) {
             checkParameter(
                     type != WriteOperation.Type.CREATE,

@@ -96,6 +96,41 @@ class WriteRulesTest {
         assertThat(collectDocuments(home.listCommittedRecords())).isEqualTo(expectedRecords);
     }
 
+    @Test
+    void replacesNoWriteAboveIfMaxSeqNo() {
+        SimulatedHome home = new SimulatedHome(1, Map.of());
+        home.createIndex(INDEX_NAME, "{'settings':{'skip_writes_to_deleted':true}}");
+        WriteOperation delete = new WriteOperation(WriteOperation.Type.DELETE, INDEX_NAME, "a", new byte[0], null);
+        long seqNo = home.call(new WriteRequest(List.of(createIndexWrite("a", "{}"))))
+                .results()
+                .getFirst()
+                .seqNo();
+        WriteCondition internal = new WriteCondition(VersionType.INTERNAL, null, null, null, seqNo);
+        WriteCondition external = new WriteCondition(VersionType.EXTERNAL_GTE, 5L, null, null, seqNo);
+        List<WriteOperation> operations = List.of(
+                withCondition(createIndexWrite("a", "{'f':1}"), external),
+                withCondition(createIndexWrite("a", "{'f':1}"), external),
+                withCondition(createIndexWrite("a", "{'f':2}"), external),
+                withCondition(createIndexWrite("a", "{'f':2}"), internal),
+                withCondition(delete, internal),
+                delete,
+                withCondition(delete, internal),
+                withCondition(createIndexWrite("a", "{}"), internal),
+                withCondition(createIndexWrite("b", "{}"), internal));
+        assertThat(home.call(new WriteRequest(operations)).results())
+                .map(result -> result.getHttpStatus() + " " + result.outcome().name())
+                .containsExactly(
+                        "200 UPDATED",
+                        "200 NOOP",
+                        "409 FAILED",
+                        "409 FAILED",
+                        "409 FAILED",
+                        "200 DELETED",
+                        "200 NOOP",
+                        "410 FAILED",
+                        "201 CREATED");
+    }
+
     private static Map<Long, Document> collectDocuments(List<LogRecord> records) {
         return records.stream()
                 .filter(DocumentRecord.class::isInstance)

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.LongNode;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * Converts the values of one CSV column or JSON field to the field's type. It never guesses: a cell that the remaining formats read
@@ -23,6 +24,7 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
             Set.of("", "na", "n/a", "#n/a", "null", "none", "nan", "-", "\\n");
     private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
     private static final Pattern PLAIN_NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
+    private static final Pattern PREFIXED_DIGITS = Pattern.compile("0\\d+|\\+\\d{8,}");
     private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d{2}-\\d{2}(T\\d{2}:[\\d:.+Z-]+)?");
 
     /** Returns nothing for a type whose cells are sent as they are. */
@@ -55,9 +57,18 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
         return number.decimalValue().stripTrailingZeros().scale() > 0;
     }
 
-    /** Returns whether {@code number} is a 64-bit integer that no double equals. */
+    /** Returns whether {@code number} is an integer that a double changes. Beyond 64 bits, that is its digits: 1e30 keeps them. */
     static boolean isRoundedByDouble(JsonNode number) {
-        return isLong(number) && new BigDecimal(number.doubleValue()).compareTo(number.decimalValue()) != 0;
+        double rounded = number.decimalValue().doubleValue();
+        if (hasFraction(number) || Double.isInfinite(rounded)) {
+            return false;
+        }
+        BigDecimal stored = isLong(number) ? new BigDecimal(rounded) : BigDecimal.valueOf(rounded);
+        return stored.compareTo(number.decimalValue()) != 0;
+    }
+
+    boolean hasIntegerType() {
+        return INTEGER_TYPES.contains(type);
     }
 
     boolean canRead(JsonNode value) {
@@ -123,7 +134,10 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
                     + (type.equals("date") ? "; see --date-format" : ""));
         }
         checkPrecision(readings.getFirst());
-        return readings.getFirst();
+        // The server indexes the number of a string, and the source keeps the zeros of a code such as 01067.
+        return readings.getFirst().isNumber() && PREFIXED_DIGITS.matcher(text).matches()
+                ? StringNode.valueOf(text)
+                : readings.getFirst();
     }
 
     /** Converts only strings that the server cannot parse. The server judges a value that no format reads. */

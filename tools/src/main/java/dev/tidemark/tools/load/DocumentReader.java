@@ -19,8 +19,9 @@ public final class DocumentReader {
 
     static final Set<String> METADATA_FIELDS = Set.of(METADATA_ID_FIELD, METADATA_VERSION_FIELD);
 
-    /** {@code version} is 1 if the file has no version field. {@code source} is a null node for a delete. */
-    public record Document(long lineNumber, String id, long version, JsonNode source) {}
+    /** {@code version} is null if the row has none. {@code source} is a null node for a delete. */
+    public record Document(
+            long lineNumber, String id, @Nullable Long version, JsonNode source) {}
 
     private final InputFile file;
     private final SourceConverter converter;
@@ -37,6 +38,9 @@ public final class DocumentReader {
         this.file = file;
         Set<String> fieldNames = new LinkedHashSet<>();
         file.getSample().forEach(row -> fieldNames.addAll(row.fields().propertyNames()));
+        if (file.findExportHeader().isPresent()) {
+            fieldNames.addAll(METADATA_FIELDS);
+        }
         idField = findRequestedField(fieldNames, "--id-field", file.getOptions().idField)
                 .or(() -> findIdField(fieldNames))
                 .orElse(null);
@@ -107,12 +111,14 @@ public final class DocumentReader {
             throw new IllegalArgumentException(
                     "the id field [" + idField + "] is empty, or neither a string nor a number");
         }
-        return id.asString();
+        return converter.normalizeInteger(idField, id).orElseGet(id::asString);
     }
 
-    private long getVersion(ObjectNode fields) {
-        if (versionField == null) {
-            return 1;
+    private @Nullable Long getVersion(ObjectNode fields) {
+        boolean isExportedDelete = file.findExportHeader().isPresent()
+                && fields.path(METADATA_SOURCE_FIELD).isNull();
+        if (versionField == null || (isExportedDelete && !fields.has(versionField))) {
+            return null;
         }
         String text = fields.path(versionField).asString("");
         try {
@@ -126,7 +132,7 @@ public final class DocumentReader {
     private Document convertRow(Row.Parsed row) {
         ObjectNode source = row.fields();
         JsonNode exportedSource = source.path(METADATA_SOURCE_FIELD);
-        if (exportedSource.isObject() || exportedSource.isNull()) {
+        if (exportedSource.isPojo() || exportedSource.isObject() || exportedSource.isNull()) {
             return new Document(row.lineNumber(), getId(source), getVersion(source), exportedSource);
         }
         Document document = new Document(row.lineNumber(), getId(source), getVersion(source), source);

@@ -8,27 +8,41 @@ import dev.tidemark.tools.client.WriteResult;
 import dev.tidemark.tools.load.DocumentReader.Document;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Sends documents in concurrent bulks. An id always uses the same lane, a lane sends one bulk at a time, and a bulk
- * holds an id once. Of several rows with one id and version the last therefore wins, also when items are retried.
+ * holds an id once. Each item carries {@code if_max_seq_no}, so an abandoned transmission that arrives late replaces no
+ * later write. Of several rows with one id and version the last therefore wins, also when items are retried.
  */
 public final class DocumentUpload {
     private static final int LANE_COUNT = 8;
     private static final int MAX_BULK_DOCUMENTS = 1_000;
     private static final int MAX_BULK_BYTES = 2 << 20;
+    private static final int MAX_CONFLICT_ATTEMPTS = 100;
+    /** Below the version of any document that the API creates without an external one. */
+    private static final long INITIAL_VERSION = 0;
+
+    private static final Pattern LATER_WRITE_REASON =
+            Pattern.compile("current seqNo \\[(\\d+)] is above if_max_seq_no \\[\\d+]$");
 
     /** How a row competes with a stored document of the same id. */
     public enum Versioning {
-        /** Rows have version 1. They raise no stored version, and are rejected if the document has a higher one. */
+        /** Rows have version 0. They raise no stored version, and are rejected if the document has a higher one. */
         INITIAL,
         /** Rows have external versions. A row below the stored version is outdated, which is not an error. */
         EXTERNAL,
@@ -40,7 +54,8 @@ public final class DocumentUpload {
     public record Totals(long savedCount, long replacedCount, long outdatedCount, long rejectedCount) {}
 
     /** An empty {@code source} deletes the document. */
-    private record Item(long lineNumber, String id, long version, byte[] source) {}
+    private record Item(
+            long lineNumber, String id, @Nullable Long version, byte[] source) {}
 
     private static final class Lane {
         /** An empty bulk ends the lane. */
@@ -71,6 +86,10 @@ public final class DocumentUpload {
     private final BulkWriter writer;
     private final String bulkPath;
     private final Versioning versioning;
+    private final @Nullable Long maxReplacedSeqNo;
+    /** The highest position in a response so far. Every write that is saved from now on has a higher one. */
+    private final AtomicLong knownSeqNo = new AtomicLong();
+
     private final Consumer<Row.Rejected> rejectionConsumer;
     private final List<Lane> lanes =
             Stream.generate(Lane::new).limit(LANE_COUNT).toList();
@@ -79,9 +98,17 @@ public final class DocumentUpload {
     private final LongAdder outdatedCount = new LongAdder();
     private final LongAdder rejectedCount = new LongAdder();
 
-    /** {@code rejectionConsumer} is called from several threads. */
+    /**
+     * {@code rejectionConsumer} is called from several threads. With a {@code maxReplacedSeqNo}, a row is rejected if its
+     * document was written after that position.
+     */
     public DocumentUpload(
-            BulkWriter writer, String indexName, Versioning versioning, Consumer<Row.Rejected> rejectionConsumer) {
+            BulkWriter writer,
+            String indexName,
+            Versioning versioning,
+            @Nullable Long maxReplacedSeqNo,
+            Consumer<Row.Rejected> rejectionConsumer) {
+        this.maxReplacedSeqNo = maxReplacedSeqNo;
         this.writer = writer;
         this.versioning = versioning;
         this.bulkPath = "/" + RestRequest.encodeSegment(indexName) + "/_bulk";
@@ -97,7 +124,7 @@ public final class DocumentUpload {
             }
             BlockingQueue<List<Item>> bulks = lanes.get(index).bulks;
             for (List<Item> bulk = bulks.take(); !bulk.isEmpty(); bulk = bulks.take()) {
-                writer.writeItems(bulk, this::encodeBulk, this::countResult);
+                writeBulk(bulk);
                 progressListener.run();
             }
         });
@@ -128,12 +155,38 @@ public final class DocumentUpload {
         }
     }
 
+    private void writeBulk(List<Item> bulk) throws IOException {
+        List<Item> remaining = bulk;
+        for (int attempt = 0; attempt < MAX_CONFLICT_ATTEMPTS && !remaining.isEmpty(); attempt++) {
+            List<Item> conflicts = new ArrayList<>();
+            writer.writeItems(remaining, this::encodeBulk, (item, result, maybeRepeated) -> {
+                Matcher laterWrite = LATER_WRITE_REASON.matcher(result.error());
+                if (maxReplacedSeqNo == null && result.status() == 409 && laterWrite.find()) {
+                    knownSeqNo.accumulateAndGet(Long.parseLong(laterWrite.group(1)), Math::max);
+                    conflicts.add(item);
+                } else {
+                    knownSeqNo.accumulateAndGet(result.seqNo(), Math::max);
+                    countResult(item, result, maybeRepeated);
+                }
+            });
+            remaining = conflicts;
+        }
+        remaining.forEach(item -> rejectRow(new Row.Rejected(
+                item.lineNumber(),
+                "another writer changed document [" + item.id() + "] before each of " + MAX_CONFLICT_ATTEMPTS
+                        + " attempts")));
+    }
+
     private RestRequest encodeBulk(List<Item> items) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        long maxSeqNo = maxReplacedSeqNo == null ? knownSeqNo.get() : maxReplacedSeqNo;
         for (Item item : items) {
-            Map<String, Object> action = versioning == Versioning.OVERWRITE
-                    ? Map.of("_id", item.id())
-                    : Map.of("_id", item.id(), "version", item.version(), "version_type", "external_gte");
+            ObjectNode action =
+                    Json.MAPPER.createObjectNode().put("_id", item.id()).put("if_max_seq_no", maxSeqNo);
+            if (versioning == Versioning.INITIAL || item.version() != null) {
+                action.put("version", Objects.requireNonNullElse(item.version(), INITIAL_VERSION))
+                        .put("version_type", "external_gte");
+            }
             boolean deletes = item.source().length == 0;
             lines.writeBytes(Json.MAPPER.writeValueAsBytes(Map.of(deletes ? "delete" : "index", action)));
             lines.write('\n');
@@ -146,15 +199,21 @@ public final class DocumentUpload {
     }
 
     private void countResult(Item item, WriteResult result, boolean maybeRepeated) throws IOException {
-        if (result.isSaved()) {
+        // A no-op has status 200 and no position: the document already equals the row.
+        if (result.isSaved() || result.status() == 200) {
             savedCount.increment();
             replacedCount.add(result.status() == 200 && !maybeRepeated ? 1 : 0);
+        } else if (result.status() == 409 && maxReplacedSeqNo != null) {
+            rejectRow(new Row.Rejected(
+                    item.lineNumber(),
+                    "document [" + item.id()
+                            + "] was written again after home had lost this row, and keeps that write"));
         } else if (result.status() == 409 && versioning == Versioning.EXTERNAL) {
             outdatedCount.increment();
         } else if (result.status() == 409 && versioning == Versioning.INITIAL) {
             rejectRow(new Row.Rejected(
                     item.lineNumber(),
-                    "document [" + item.id() + "] has a version above 1 and may be newer than this row; pass"
+                    "document [" + item.id() + "] has a version above 0, so it may be newer than this row; pass"
                             + " --version-field NAME, or --overwrite if no writer uses external versions"));
         } else if (List.of(400, 409, 410, 413).contains(result.status())) {
             rejectRow(new Row.Rejected(item.lineNumber(), result.error()));

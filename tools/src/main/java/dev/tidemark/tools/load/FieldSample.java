@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** The values that one field has in the first rows of a file, with arrays flattened and nulls left out. */
@@ -24,6 +25,10 @@ record FieldSample(String path, List<Value> values) {
 
     static String joinPath(String parentPath, String name) {
         return parentPath.isEmpty() ? name : parentPath + "." + name;
+    }
+
+    static boolean hasEmptySegment(String path) {
+        return Stream.of(path.split("\\.", -1)).anyMatch(String::isBlank);
     }
 
     /** Returns the samples of the properties of this field's objects, by property name. */

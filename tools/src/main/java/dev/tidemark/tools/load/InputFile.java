@@ -1,5 +1,6 @@
 package dev.tidemark.tools.load;
 
+import dev.tidemark.tools.export.ExportHeader;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -38,6 +40,7 @@ public final class InputFile implements Closeable {
     private final long sizeBytes;
     private final RowReader reader;
     private final Queue<Row> sampledRows = new ArrayDeque<>();
+    private @Nullable JsonNode exportHeader;
     private long lastLineNumber;
 
     public InputFile(Path path, InputOptions options, Consumer<String> log) throws IOException {
@@ -102,6 +105,11 @@ public final class InputFile implements Closeable {
             throw new IOException("found no records");
         }
         if (sampledRows.peek() instanceof Row.Parsed first) {
+            if (first.fields().size() == 1 && first.fields().has(ExportHeader.PROPERTY_NAME)) {
+                exportHeader = first.fields().get(ExportHeader.PROPERTY_NAME);
+                sampledRows.remove();
+                return;
+            }
             if (first.fields().size() == 1
                     && (first.fields().path("index").isObject()
                             || first.fields().path("create").isObject())) {
@@ -152,6 +160,11 @@ public final class InputFile implements Closeable {
                 .filter(Row.Parsed.class::isInstance)
                 .map(Row.Parsed.class::cast)
                 .toList();
+    }
+
+    /** Returns the first line of a file that {@code tidemark export} has written. It is not among the rows. */
+    public Optional<JsonNode> findExportHeader() {
+        return Optional.ofNullable(exportHeader);
     }
 
     boolean isCsv() {

@@ -1,6 +1,7 @@
 package dev.tidemark.tools.load;
 
 import dev.tidemark.core.Json;
+import dev.tidemark.tools.LiteralJson;
 import java.io.BufferedReader;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -8,19 +9,11 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads JSON objects, and keeps the digits of their numbers. */
 final class JsonRowReader {
-    private static final ObjectReader READER = Json.MAPPER
-            .reader()
-            .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
-
     private JsonRowReader() {}
 
     /** One object on each line. A malformed line affects no other. */
@@ -38,7 +31,7 @@ final class JsonRowReader {
                 lineNumber++;
                 if (!line.isBlank()) {
                     try {
-                        return toRow(lineNumber, READER.readTree(line));
+                        return toRow(lineNumber, LiteralJson.readTree(line, 1));
                     } catch (JacksonException e) {
                         return new Row.Rejected(lineNumber, "invalid JSON: " + describeSyntaxError(e));
                     }
@@ -53,7 +46,7 @@ final class JsonRowReader {
         private final JsonParser parser;
 
         Values(BufferedReader input) {
-            parser = READER.createParser(input);
+            parser = Json.MAPPER.createParser(input);
         }
 
         @Override
@@ -67,10 +60,7 @@ final class JsonRowReader {
                 }
                 return token == null
                         ? null
-                        : toRow(
-                                parser.currentTokenLocation().getLineNr(),
-                                READER.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                                        .readTree(parser));
+                        : toRow(parser.currentTokenLocation().getLineNr(), LiteralJson.readValue(parser));
             } catch (JacksonIOException e) {
                 throw e.getCause();
             } catch (JacksonException e) {

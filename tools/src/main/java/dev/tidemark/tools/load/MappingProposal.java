@@ -70,7 +70,9 @@ final class MappingProposal {
     private ObjectNode proposeObject(FieldSample object) {
         ObjectNode mapping = Json.MAPPER.createObjectNode();
         ObjectNode properties = mapping.putObject("properties");
-        object.groupByProperty().forEach((name, field) -> {
+        Map<String, FieldSample> fieldsByName = object.groupByProperty();
+        fieldsByName.forEach((name, field) -> {
+            checkName(name, field, fieldsByName);
             String type = unusedTypesByPath.remove(field.path());
             if (type != null) {
                 properties.set(name, type.equals("text") ? proposeText(field) : createMapping(type));
@@ -79,6 +81,25 @@ final class MappingProposal {
             }
         });
         return mapping;
+    }
+
+    /** The dots of a name make it a path through objects. */
+    private void checkName(String name, FieldSample field, Map<String, FieldSample> siblingsByName) {
+        if (field.values().isEmpty()) {
+            return;
+        }
+        String position = field.describePosition(field.values().getFirst());
+        if (FieldSample.hasEmptySegment(name)) {
+            ambiguities.add(position + "a name cannot be empty before or after a dot; rename the field");
+        }
+        for (int dotIndex = name.indexOf('.'); dotIndex >= 0; dotIndex = name.indexOf('.', dotIndex + 1)) {
+            FieldSample parent = siblingsByName.get(name.substring(0, dotIndex));
+            if (parent != null
+                    && computeRatio(parent.values(), value -> !value.json().isObject()) >= 0.5) {
+                ambiguities.add(position + "the dot makes it a part of [" + parent.path()
+                        + "], which is not an object; rename one of them");
+            }
+        }
     }
 
     private static ObjectNode createMapping(String type) {
@@ -141,6 +162,10 @@ final class MappingProposal {
                         ? value.json()
                         : converter.listReadings(value.getText()).getFirst())
                 .toList();
+        if (numbers.stream()
+                .anyMatch(number -> !ColumnConverter.isLong(number) && ColumnConverter.isRoundedByDouble(number))) {
+            return Optional.of("keyword");
+        }
         // Integers in the first rows do not show that later rows and later writes have no fraction.
         boolean needsLong = isId || numbers.stream().anyMatch(ColumnConverter::isRoundedByDouble);
         return Optional.of(needsLong && numbers.stream().allMatch(ColumnConverter::isLong) ? "long" : "double");

@@ -27,6 +27,9 @@ sealed interface RecordReader {
 
     long getReadLineCount();
 
+    /** Tells the reader how many cells the header has. */
+    default void setColumnCount(int headerCellCount) {}
+
     final class Rfc4180 implements RecordReader {
         private final CSVParser parser;
         private final Iterator<CSVRecord> records;
@@ -66,6 +69,7 @@ sealed interface RecordReader {
         private final BufferedReader input;
         private final Deque<String> unreadLines = new ArrayDeque<>();
         private long readLineCount;
+        private int columnCount = Integer.MAX_VALUE;
 
         private TabSeparated(BufferedReader input) {
             this.input = input;
@@ -91,6 +95,11 @@ sealed interface RecordReader {
             return cells;
         }
 
+        @Override
+        public void setColumnCount(int headerCellCount) {
+            columnCount = headerCellCount;
+        }
+
         private @Nullable String readLine() throws IOException {
             return unreadLines.isEmpty() ? input.readLine() : unreadLines.removeFirst();
         }
@@ -109,7 +118,7 @@ sealed interface RecordReader {
         }
 
         /** Returns null unless {@code lines} are one RFC 4180 record. */
-        private static @Nullable List<String> parseQuotedRecord(List<String> lines) {
+        private @Nullable List<String> parseQuotedRecord(List<String> lines) {
             String text = String.join("\n", lines);
             try {
                 RecordReader reader = new Rfc4180(new StringReader(text), "\t");
@@ -118,16 +127,23 @@ sealed interface RecordReader {
                     return null;
                 }
                 boolean hasAdjacentQuotedCells = text.contains("\"\t\"");
-                // An unclosed quote in one row and an inch mark in a later row would enclose the rows between them.
-                boolean joinsRows = !hasAdjacentQuotedCells
-                        && lines.size() > 1
-                        && cells.size() > 1
-                        && lines.stream()
-                                .allMatch(line -> line.isEmpty() || countCharacter(line, '\t') >= cells.size() - 1);
-                return joinsRows ? null : cells;
+                return !hasAdjacentQuotedCells && areSeparateRows(lines, Math.min(cells.size(), columnCount))
+                        ? null
+                        : cells;
             } catch (IOException e) {
                 return null;
             }
+        }
+
+        /** An unclosed quote in one row and an inch mark in a later one enclose rows, of which a few may be short. */
+        private static boolean areSeparateRows(List<String> lines, int cellCount) {
+            long shortLineCount = lines.stream()
+                    .filter(line -> !line.isEmpty() && countCharacter(line, '\t') < cellCount - 1)
+                    .count();
+            long filledLineCount =
+                    lines.stream().filter(line -> !line.isEmpty()).count();
+            // With two columns, a line of a cell needs only one tab to look like a row.
+            return lines.size() > 1 && cellCount > 1 && shortLineCount <= (cellCount > 2 ? filledLineCount / 3 : 0);
         }
 
         private static long countCharacter(String line, char expected) {

@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.NullNode;
@@ -20,6 +22,7 @@ final class SourceConverter {
     private final InputFile file;
     private final Consumer<String> log;
     private final Map<String, ColumnConverter> convertersByPath = new HashMap<>();
+    private final Map<String, String> currenciesByPath = new HashMap<>();
     private final Set<String> objectPaths = new HashSet<>(Set.of(""));
     private final Set<String> mappedPaths = new HashSet<>();
     private final Set<String> reportedPaths = new HashSet<>();
@@ -54,7 +57,9 @@ final class SourceConverter {
             converter = file.isCsv() ? converter.narrowTo(texts) : converter.narrowToJsonStrings(texts);
             convertersByPath.put(field.path(), converter);
             for (FieldSample.Value value : field.listPresentStrings()) {
-                Optional<String> ambiguity = converter.findAmbiguity(value.getText());
+                Optional<String> ambiguity = converter
+                        .findAmbiguity(value.getText())
+                        .or(() -> findCurrencyConflict(field.path(), value.json()));
                 if (ambiguity.isPresent()) {
                     throw new IOException(file.getPath() + ": " + field.describePosition(value) + ambiguity.get());
                 }
@@ -63,6 +68,29 @@ final class SourceConverter {
         for (FieldSample property : field.groupByProperty().values()) {
             narrowConverters(property);
         }
+    }
+
+    /** A currency symbol is dropped, so the first one in a field is the only one that it may have. */
+    private Optional<String> findCurrencyConflict(String path, JsonNode value) {
+        Matcher symbol = ValueFormats.CURRENCY_SYMBOL.matcher(value.isString() ? value.asString() : "");
+        if (!symbol.find()
+                || !Objects.requireNonNull(convertersByPath.get(path)).canRead(value)) {
+            return Optional.empty();
+        }
+        String firstSymbol = currenciesByPath.computeIfAbsent(path, _ -> symbol.group());
+        return firstSymbol.equals(symbol.group())
+                ? Optional.empty()
+                : Optional.of("[" + value.asString() + "] has another currency than the earlier values in ["
+                        + firstSymbol + "]; give the currency its own field, or map this one as keyword");
+    }
+
+    /** Returns the digits of a value such as {@code 1.0}, if its field has an integer type and saves it as a number. */
+    Optional<String> normalizeInteger(String path, JsonNode value) {
+        return Optional.ofNullable(convertersByPath.get(path))
+                .filter(ColumnConverter::hasIntegerType)
+                .map(converter -> convertScalar(path, converter, value))
+                .filter(converted -> converted.isNumber() && ColumnConverter.isLong(converted))
+                .map(converted -> Long.toString(converted.asLong()));
     }
 
     /** Modifies {@code source}. Throws {@link IllegalArgumentException} if a value does not fit its field. */
@@ -99,6 +127,10 @@ final class SourceConverter {
             return NullNode.getInstance();
         }
         try {
+            Optional<String> conflict = findCurrencyConflict(path, value);
+            if (conflict.isPresent()) {
+                throw new IllegalArgumentException(conflict.get());
+            }
             return file.isCsv() ? converter.convertCell(value.asString()) : converter.convertJsonValue(value);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("field [" + path + "]: " + e.getMessage(), e);

@@ -35,13 +35,15 @@ final class ValueFormats {
         Optional<JsonNode> parseValue(String text);
     }
 
-    private static final String CURRENCY = "(?:\\p{Sc} ?)?";
+    /** The cent signs are excluded, because they scale the number. */
+    static final Pattern CURRENCY_SYMBOL = Pattern.compile("[\\p{Sc}&&[^\u00A2\uFFE0]]");
+
+    private static final String CURRENCY = "(?:" + CURRENCY_SYMBOL + " ?)?";
     private static final String TIME_PATTERN = "[['T'][,][ ][h:mm[:ss][ ]a][H:mm[:ss]";
     private static final List<String> UNAMBIGUOUS_DATE_PATTERNS = List.of(
             "uuuu-M-d",
             "uuuu/M/d",
             "uuuu.M.d",
-            "d.M.uuuu",
             "[EEE[,] ]d MMM uuuu",
             "d MMMM uuuu",
             "d-MMM-uuuu",
@@ -51,6 +53,9 @@ final class ValueFormats {
     private static final String ASCTIME_PATTERN = "EEE MMM [ ]d HH:mm:ss [XX ]['UTC ']['GMT ']uuuu";
     /** The name that JavaScript's Date.toString appends to the offset. */
     private static final Pattern ZONE_COMMENT = Pattern.compile("(?<=[-+]\\d{4}) \\([^()]+\\)$");
+
+    /** In {@code 09:00-11:00}, the end of a time range looks like an offset. */
+    private static final Pattern TIME_RANGE = Pattern.compile("(?i)(?<![T\\d:])\\d{1,2}:\\d\\d( ?[ap]m)?-\\d");
 
     private ValueFormats() {}
 
@@ -67,7 +72,7 @@ final class ValueFormats {
         String group = "[" + groupSeparator + " '\u2019\u202F]";
         Pattern pattern = Pattern.compile(CURRENCY + "([-+\u2212]?)" + CURRENCY + "(?=[" + decimalSeparator + "]?\\d)"
                 + "([1-9]\\d{0,2}(?:" + group + "\\d{3}){1,9}|\\d{0,30})(?:[" + decimalSeparator
-                + "](\\d{1,30}))?([eE][-+]?\\d{1,2})?(?: ?\\p{Sc})?");
+                + "](\\d{1,30}))?([eE][-+]?\\d{1,2})?(?: ?" + CURRENCY_SYMBOL + ")?");
         return text -> {
             Matcher matcher = pattern.matcher(text);
             if (!matcher.matches()) {
@@ -84,21 +89,26 @@ final class ValueFormats {
     static List<ValueFormat> listDateFormats(InputOptions options) {
         List<ValueFormat> valueFormats = new ArrayList<>();
         for (DateOrder order : options.dateOrder == null ? List.of(DateOrder.values()) : List.of(options.dateOrder)) {
-            List<String> orderedPatterns =
-                    order == DateOrder.DMY ? List.of("d/M/uuuu", "d-M-uuuu") : List.of("M/d/uuuu", "M-d-uuuu");
+            // Dates with dots have the day first nearly everywhere, so only the option changes their order.
+            String dottedPattern = options.dateOrder == DateOrder.MDY ? "M.d.uuuu" : "d.M.uuuu";
+            List<String> orderedPatterns = order == DateOrder.DMY
+                    ? List.of(dottedPattern, "d/M/uuuu", "d-M-uuuu")
+                    : List.of(dottedPattern, "M/d/uuuu", "M-d-uuuu");
+            Optional<DateTimeFormatter> customFormat =
+                    Optional.ofNullable(options.dateFormat).map(ValueFormats::createCustomFormat);
             List<DateTimeFormatter> formats = new ArrayList<>();
-            if (options.dateFormat != null) {
-                formats.add(createCustomFormat(options.dateFormat));
-            }
             Stream.concat(UNAMBIGUOUS_DATE_PATTERNS.stream(), orderedPatterns.stream())
                     .map(ValueFormats::createDateFormat)
                     .forEach(formats::add);
             formats.add(createCustomFormat(ASCTIME_PATTERN));
             valueFormats.add(text -> {
                 String dateText = ZONE_COMMENT.matcher(text).replaceFirst("");
-                return formats.stream()
-                        .flatMap(format -> parseDate(dateText, format).stream())
-                        .findFirst();
+                return customFormat
+                        .flatMap(format -> parseDate(dateText, format))
+                        .or(() -> formats.stream()
+                                .flatMap(format -> parseDate(dateText, format).stream())
+                                .findFirst()
+                                .filter(_ -> !TIME_RANGE.matcher(dateText).find()));
             });
         }
         return valueFormats;
@@ -137,6 +147,17 @@ final class ValueFormats {
             TemporalAccessor parsed = format.parse(text);
             LocalDate date = LocalDate.from(parsed);
             LocalTime time = parsed.query(TemporalQueries.localTime());
+            if (time == null
+                    && Stream.of(ChronoField.values())
+                            .filter(ChronoField::isTimeBased)
+                            .anyMatch(parsed::isSupported)) {
+                throw new IllegalArgumentException("--date-format leaves the time of [" + text
+                        + "] open; the hour of the day is H, and h needs a for AM or PM");
+            }
+            if (time == null && parsed.isSupported(ChronoField.OFFSET_SECONDS) && !text.endsWith("Z")) {
+                // The digits after the date, as in the order number 2024-01-15-0002, would be dropped.
+                return Optional.empty();
+            }
             ZoneId zone = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), ZoneOffset.UTC);
             return Optional.of(StringNode.valueOf(
                     time == null

@@ -34,6 +34,7 @@ class DocumentReaderTest {
 
     private final InputOptions options = new InputOptions();
     private final List<String> messages = new ArrayList<>();
+    private final List<String> ids = new ArrayList<>();
     private JsonNode mappings;
 
     @ParameterizedTest
@@ -223,6 +224,122 @@ class DocumentReaderTest {
                 .hasMessageContainingAll("line 22", "free", "--type price=double");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Prices, January\n"})
+    void choosesTheDelimiterOfTheHeaderDespiteShortRows(String title) throws IOException {
+        String rows = "1;Lamp;1,00;used\n".repeat(20) + "2;Lamp;2,00\n".repeat(3);
+        assertThat(readAll(title + "id;title;price;condition\n" + rows))
+                .startsWith("{\"id\":1,\"title\":\"Lamp\",\"price\":1,\"condition\":\"used\"}")
+                .filteredOn(line -> line.endsWith("expected 4 columns, got 3"))
+                .hasSize(3);
+    }
+
+    @Test
+    void reportsAStrayQuoteInsteadOfChoosingAnotherDelimiter() {
+        assertThatThrownBy(() -> readAll("id;title;price\n1;\"Tiffany\" lamp;1,00\n" + "2;Lamp;2,00 net\n".repeat(9)))
+                .hasMessageContaining("line 2: a quoted cell is malformed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Size:\n"})
+    void ignoresADelimiterInsideMultiLineCells(String firstLine) throws IOException {
+        String row = "1,Lamp,\"" + firstLine + "Width\t40 cm\nHeight\t55 cm\nColour\tred\"\n";
+        assertThat(readAll("id,title,description\n" + row.repeat(5)))
+                .hasSize(5)
+                .allMatch(line -> line.startsWith("{\"id\":1,\"title\":\"Lamp\""));
+    }
+
+    @Test
+    void stopsIfTwoDelimitersArePlausible() throws IOException {
+        String csv = "title;price, net\nLamp;1,50\n";
+        assertThatThrownBy(() -> readAll(csv)).hasMessageContaining("may be [,] or [;]; pass --delimiter");
+        options.delimiter = ";";
+        options.typesByPath.put("price, net", "double");
+        assertThat(readAll(csv)).containsExactly("{\"title\":\"Lamp\",\"price, net\":1.5}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"5\tTV 27\"\tused", "5\tTV\t27\""})
+    void keepsTheRowsBetweenStrayQuotesOfTabSeparatedText(String lastRow) throws IOException {
+        assertThat(readAll("id\ttitle\tstate\n1\tLamp\t\"as new\n2\tDesk\tused\n3\tshort\n4\tBed\tused\n" + lastRow))
+                .contains("4: expected 3 columns, got 2");
+        assertThat(ids).containsExactly("1", "2", "4", "5");
+    }
+
+    @Test
+    void namesEveryLineOfARejectedRecord() throws IOException {
+        assertThat(readAll("id,title,state\n1,Lamp,\"as new\n2,Desk,used\n3,TV 27\",used\n4,Bed,used\n"))
+                .startsWith("2: expected 3 columns, got 4; its quotes enclose every line through 4");
+    }
+
+    @Test
+    void keepsALeadingZeroAfterTheSampledRows() throws IOException {
+        assertThat(readAll("a,zip\n" + "x,10115\n".repeat(10_000) + "x,01067\n"))
+                .endsWith("{\"a\":\"x\",\"zip\":\"01067\"}");
+    }
+
+    @Test
+    void takesNeitherATimeRangeNorASerialNumberForAnOffset() throws IOException {
+        assertThat(readAll("a,order\nx,2024-01-15-0002\n"))
+                .containsExactly("{\"a\":\"x\",\"order\":\"2024-01-15-0002\"}");
+        assertThatThrownBy(() -> readAll("a,pickup\nx,31.01.2024 09:00-11:00\n"))
+                .hasMessageContainingAll("line 2", "--type pickup=keyword");
+    }
+
+    @Test
+    void roundsNoIntegerBeyond64Bits() throws IOException {
+        readAll("{\"hash\":9223372036854775809,\"mass\":1e30}");
+        assertThat(mappings.findValuesAsString("type")).containsExactly("keyword", "double");
+        options.typesByPath.put("hash", "double");
+        assertThat(readAll("{\"hash\":9223372036854775809}").getFirst()).contains("has more digits");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "[%s]"})
+    void keepsTheNotationOfJsonNumbers(String template) throws IOException {
+        String row = "{\"code\":[1e3,0.0000001,-0.0,-0,1e9999999999]}";
+        options.typesByPath.put("code", "keyword");
+        assertThat(readAll(template.formatted(row))).containsExactly(row);
+    }
+
+    @Test
+    void appliesTheDateOrderToDottedDates() throws IOException {
+        options.dateOrder = InputOptions.DateOrder.MDY;
+        assertThat(readAll("a,day\nx,01.02.2024\n")).containsExactly("{\"a\":\"x\",\"day\":\"2024-01-02\"}");
+    }
+
+    @Test
+    void stopsAtADateFormatThatLeavesTheTimeOpen() {
+        options.dateFormat = "dd.MM.yy hh:mm";
+        assertThatThrownBy(() -> readAll("a,day\nx,31.01.24 09:30\n")).hasMessageContaining("the hour of the day is H");
+    }
+
+    @Test
+    void takesTheIdOfAnIntegerFieldFromItsValue() throws IOException {
+        readAll("id,a\n1.0,x\n");
+        readAll("{\"id\":2.0}");
+        readAll("id,a\n3.1,x\n3.10,x\n");
+        readAll("id,a\n004,x\n");
+        assertThat(ids).containsExactly("1", "2", "3.1", "3.10", "004");
+    }
+
+    @Test
+    void dropsTheDotsOfAnAbbreviatedColumnAndNamesOtherInvalidFields() throws IOException {
+        assertThat(readAll("No.,Art.-Nr.,size.cm\n1,2,3\n")).containsExactly("{\"No\":1,\"Art-Nr\":2,\"size.cm\":3}");
+        assertThatThrownBy(() -> readAll("{\"No.\":1}")).hasMessageContaining("field [No.]");
+        assertThatThrownBy(() -> readAll("price,price.currency\n1,EUR\n"))
+                .hasMessageContaining("field [price.currency]");
+    }
+
+    @Test
+    void acceptsOneCurrencyInAField() throws IOException {
+        assertThatThrownBy(() -> readAll("a,price\nx,$10\nx,€10\n"))
+                .hasMessageContainingAll("line 3", "another currency");
+        assertThat(readAll("a,price\n" + "x,$10\n".repeat(10_000) + "x,€10\nx,50¢\n"))
+                .map(line -> line.split(":", 2)[0])
+                .endsWith("10002", "10003");
+    }
+
     private List<String> readAll(String content) throws IOException {
         return readAll(content.getBytes(UTF_8));
     }
@@ -237,6 +354,7 @@ class DocumentReaderTest {
                     document != null;
                     document = reader.readDocument(rejections)) {
                 lines.add(document.source().toString());
+                ids.add(document.id());
             }
         }
         return lines;

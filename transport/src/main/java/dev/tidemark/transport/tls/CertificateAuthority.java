@@ -1,5 +1,6 @@
 package dev.tidemark.transport.tls;
 
+import dev.tidemark.core.runtime.FileDisk;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -129,6 +130,7 @@ public final class CertificateAuthority {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.writeString(temporaryFile, content, StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        FileDisk.syncDirectory(parent);
     }
 
     private X509v3CertificateBuilder describeNode(String nodeName, Set<String> hosts, KeyPair keys, Duration validity)

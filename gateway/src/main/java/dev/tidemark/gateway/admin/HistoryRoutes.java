@@ -1,0 +1,108 @@
+package dev.tidemark.gateway.admin;
+
+import dev.tidemark.channel.relay.DeleteScan;
+import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.gateway.http.Access;
+import dev.tidemark.gateway.http.RestRequest;
+import dev.tidemark.gateway.http.RestResponse;
+import dev.tidemark.gateway.http.Route;
+import dev.tidemark.gateway.read.ReadPoint;
+import dev.tidemark.gateway.region.RegionWaiter;
+import dev.tidemark.home.api.GetCatalogRequest;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The endpoints through which {@code export} and {@code load} compare a region's history with home's. */
+public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter waiter) {
+    private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(10);
+
+    /**
+     * A region at its read point.
+     *
+     * @param homeEpochs null if home did not answer
+     */
+    public record RegionHistory(
+            long watermark,
+            List<History.Epoch> epochs,
+            @Nullable List<History.Epoch> homeEpochs,
+            List<String> relays,
+            List<ServedIndex> indexes) {}
+
+    /**
+     * An index as a region serves it.
+     *
+     * @param id the position at which the index was created
+     * @param layoutSeqNo the position at which its generation began
+     */
+    public record ServedIndex(
+            long id, String name, long layoutSeqNo, List<String> aliases, JsonNode settings, JsonNode mappings) {
+        public static ServedIndex describeIndex(IndexMetadata index, Generation generation) {
+            return new ServedIndex(
+                    index.id(),
+                    index.name(),
+                    generation.beginSeqNo(),
+                    index.aliases(),
+                    Layouts.renderSettings(generation.layout()).required("index"),
+                    Layouts.renderMappings(generation.layout()));
+        }
+
+        public boolean hasNameOrAlias(String candidate) {
+            return name.equals(candidate) || aliases.contains(candidate);
+        }
+    }
+
+    public List<Route> listRoutes() {
+        return List.of(
+                Route.of("GET /_history", Access.ADMIN, HomeCalls.TIMEOUT_PARAMETERS, this::describeHistory),
+                Route.of("GET /_history/{node}/deletes", Access.ADMIN, Set.of("index_id", "after"), this::scanDeletes));
+    }
+
+    /** Home is read last, so that a region which follows it has no epoch that it lacks. */
+    private CompletableFuture<RestResponse> describeHistory(RestRequest request) {
+        return waiter.fetchReadPoint()
+                .thenCompose(point -> home.callIdempotent(request, new GetCatalogRequest())
+                        .handle((response, failure) -> formatHistory(
+                                point,
+                                failure == null ? response.catalog().history().epochs() : null)));
+    }
+
+    private RestResponse formatHistory(ReadPoint point, @Nullable List<History.Epoch> homeEpochs) {
+        List<ServedIndex> indexes = point.catalog().indexes().stream()
+                .map(index -> ServedIndex.describeIndex(index, index.getActiveGeneration(point.region())))
+                .toList();
+        return RestResponse.ofJson(
+                200,
+                Json.MAPPER.writeValueAsBytes(new RegionHistory(
+                        point.tick().seqNo(), point.catalog().history().epochs(), homeEpochs, listRelays(), indexes)));
+    }
+
+    private CompletableFuture<RestResponse> scanDeletes(RestRequest request) {
+        String node = request.getPathVariable("{node}");
+        if (!listRelays().contains(node)) {
+            throw ApiException.illegalArgument("unknown relay [" + node + "]; expected one of " + listRelays());
+        }
+        DeleteScan scan = new DeleteScan(
+                request.getParameter("index_id", Long::parseLong, 0L),
+                request.getParameter("after", Long::parseLong, 0L));
+        return context.endpoint()
+                .call(new Address(node, Role.RELAY), Lane.BULK, scan, SCAN_TIMEOUT)
+                .thenApply(page -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(page)));
+    }
+
+    private List<String> listRelays() {
+        return context.getTopology().listNodes(context.node().region(), Role.RELAY);
+    }
+}

@@ -1,0 +1,22 @@
+# 27. `load` split a CSV file at a character that its header lacks
+
+**Found by** an independent model tester of clients and `load`.
+
+**How it showed.** A valid comma file with tabs in its quoted cells, and a semicolon file with decimal commas and two short rows,
+were saved garbled, with exit code 0. In a TSV file, two stray quotes swallowed 50 rows.
+
+**Cause.** The delimiter with the most records of one width won, and the real header was then skipped as a title. The check for
+enclosed TSV rows compared them with the joined record, not with the header.
+
+**Fix.** `DelimitedSample` finds each delimiter's header. The earlier one wins if the other is one of its rows, or lies inside
+one. A later one wins only if it is wider and lacks the other's character, as below a title with a comma. Otherwise `load` asks
+for `--delimiter`. Enclosed TSV rows are compared with the header, and a rejected record of several lines names its last line.
+
+**Tests.** Six tests in `DocumentReaderTest`, from `choosesTheDelimiterOfTheHeaderDespiteShortRows` on; the script
+`clients_load_wrong_delimiter`.
+
+**Cost.** Some files that were guessed rightly now need `--delimiter`.
+
+**Tried or considered in vain.** The delimiter of the first line alone is wrong for the title `Prices, January`.
+
+**What remains.** Two stray quotes in the same column of a comma file are valid RFC 4180, and make one cell.

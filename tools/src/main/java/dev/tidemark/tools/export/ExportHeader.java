@@ -1,0 +1,25 @@
+package dev.tidemark.tools.export;
+
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.gateway.admin.HistoryRoutes.ServedIndex;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first line of an export, whose rows are the changes of {@code index} after {@code afterSeqNo} through {@code
+ * watermark}, in the history of {@code epochs}.
+ *
+ * @param backupIndex the same index in the backup, or null if it was created later
+ */
+public record ExportHeader(
+        int formatVersion,
+        long afterSeqNo,
+        long watermark,
+        List<History.Epoch> epochs,
+        ServedIndex index,
+        @Nullable ServedIndex backupIndex) {
+    /** The only property of the line. */
+    public static final String PROPERTY_NAME = "_export";
+
+    static final int FORMAT_VERSION = 1;
+}

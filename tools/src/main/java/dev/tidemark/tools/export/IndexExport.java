@@ -1,0 +1,212 @@
+package dev.tidemark.tools.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.gateway.admin.HistoryRoutes.RegionHistory;
+import dev.tidemark.gateway.admin.HistoryRoutes.ServedIndex;
+import dev.tidemark.home.backup.Backup;
+import dev.tidemark.tools.LiteralJson;
+import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
+import dev.tidemark.tools.client.RestTarget;
+import java.io.IOException;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Writes the changes of one index that a region holds beyond the history that it shares with a backup and with home.
+ * Positions are comparable only within that shared history. Not thread-safe.
+ */
+public final class IndexExport {
+    static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final int MAX_HIT_PAGE_SIZE = 100;
+    private static final int ID_PAGE_SIZE = 5_000;
+    private static final int HIT_DEPTH = 4;
+
+    private final RestTarget gateway;
+    private final Backup backup;
+    private final RegionHistory region;
+    private final ExportHeader header;
+    private final long sharedBackupSeqNo;
+    private long putCount;
+    private long deleteCount;
+
+    /** Fails if the region holds nothing that home or the backup lacks. */
+    public IndexExport(RestTarget gateway, Backup backup, String indexName) throws IOException {
+        this.gateway = gateway;
+        this.backup = backup;
+        region = fetchHistory(gateway);
+        ServedIndex index = region.indexes().stream()
+                .filter(candidate -> candidate.hasNameOrAlias(indexName))
+                .findFirst()
+                .orElseThrow(() -> new IOException("the region has no index [" + indexName + "]; it has "
+                        + region.indexes().stream().map(ServedIndex::name).toList()));
+        History history = new History(region.epochs());
+        Catalog backupCatalog = backup.readCatalog();
+        sharedBackupSeqNo = history.findCommonSeqNo(
+                Math.min(region.watermark(), backup.manifest().seqNo()), backupCatalog.history());
+        long afterSeqNo = sharedBackupSeqNo;
+        if (region.homeEpochs() != null) {
+            long sharedHomeSeqNo = history.findCommonSeqNo(region.watermark(), new History(region.homeEpochs()));
+            if (sharedHomeSeqNo == region.watermark()) {
+                throw new IOException("the region follows home, so it holds no write that home lacks; export from a"
+                        + " region that 'status' shows in the state mismatch");
+            }
+            afterSeqNo = Math.min(afterSeqNo, sharedHomeSeqNo);
+        } else if (region.watermark() < backup.manifest().seqNo() && afterSeqNo == region.watermark()) {
+            throw new IOException("the region's watermark " + region.watermark() + " is below the backup's seq_no "
+                    + backup.manifest().seqNo() + ", so it has nothing to export");
+        }
+        ServedIndex backupIndex = backupCatalog
+                .findIndex(index.id())
+                .filter(found -> found.id() <= sharedBackupSeqNo)
+                .map(found -> ServedIndex.describeIndex(found, found.getTargetGeneration()))
+                .orElse(null);
+        header = new ExportHeader(
+                ExportHeader.FORMAT_VERSION, afterSeqNo, region.watermark(), region.epochs(), index, backupIndex);
+    }
+
+    static RegionHistory fetchHistory(RestTarget gateway) throws IOException {
+        return Json.MAPPER.treeToValue(
+                gateway.executeWithRetries(RestRequest.create("GET", "/_history?timeout=5s"), RETRY_TIMEOUT)
+                        .requireJson(),
+                RegionHistory.class);
+    }
+
+    /** Returns a summary of the rows. {@code log} receives what the file may lack. */
+    public String writeRows(Writer output, Consumer<String> log) throws IOException {
+        writeLine(output, Map.of(ExportHeader.PROPERTY_NAME, header));
+        exportPuts(output);
+        long lastMissingSeqNo = new RelayDeletes(gateway, region, header.index().id())
+                .scanDeletes(
+                        Math.max(header.afterSeqNo(), header.index().id()), deletes -> exportDeletes(deletes, output));
+        if (lastMissingSeqNo > 0) {
+            deriveDeletes(output);
+        }
+        if (putCount + deleteCount == 0
+                && region.homeEpochs() == null
+                && region.watermark() - header.afterSeqNo() >= History.SKIPPED_SEQ_NO_COUNT) {
+            throw new IOException("the region has followed a restored home since this backup, and holds no later write"
+                    + " to the index; the writes that home lost are only in a region that has not");
+        }
+        if (lastMissingSeqNo > 0) {
+            log.accept("the relays' logs lack records through seq_no " + lastMissingSeqNo + ", so the file has no"
+                    + " delete for an id that was both created and deleted between the backup and that position");
+        }
+        return putCount + " documents and " + deleteCount + " deletes, from after seq_no " + header.afterSeqNo()
+                + " through " + region.watermark();
+    }
+
+    private void exportPuts(Writer output) throws IOException {
+        long lastSeqNo = header.afterSeqNo();
+        int pageSize = MAX_HIT_PAGE_SIZE;
+        while (true) {
+            ObjectNode search = Json.MAPPER
+                    .createObjectNode()
+                    .put("size", pageSize)
+                    .put("version", true)
+                    .put("track_total_hits", false)
+                    .put("sort", "_seq_no");
+            search.putObject("_source").put("ignore_mapping", true);
+            search.putArray("search_after").add(lastSeqNo);
+            RestResponse response = sendRead("_search", search);
+            if (exceedsLimit(response) && pageSize > 1) {
+                pageSize /= 2;
+                continue;
+            }
+            JsonNode hits = parseRead(response).requiredAt("/hits/hits");
+            if (hits.isEmpty()) {
+                return;
+            }
+            for (JsonNode hit : hits) {
+                lastSeqNo = hit.requiredAt("/sort/0").asLong();
+                writeLine(output, ((ObjectNode) hit).retain("_id", "_version", "_source"));
+                putCount++;
+            }
+            pageSize = Math.min(MAX_HIT_PAGE_SIZE, pageSize + 1);
+        }
+    }
+
+    /** Without the log, a delete shows only as an id of the backup that the region lacks. */
+    private void deriveDeletes(Writer output) throws IOException {
+        if (header.backupIndex() != null) {
+            backup.scanDocuments(
+                    header.index().id(),
+                    records -> exportDeletes(
+                            records.stream()
+                                    .filter(record -> record.seqNo() <= sharedBackupSeqNo)
+                                    .filter(record -> record instanceof DocumentRecord.Put
+                                            || record.seqNo() > header.afterSeqNo())
+                                    .toList(),
+                            output));
+        }
+    }
+
+    /** Writes a delete for each id of {@code records} that the region lacks. Only a tombstone tells its version. */
+    private void exportDeletes(List<? extends DocumentRecord> records, Writer output) throws IOException {
+        int pageSize = ID_PAGE_SIZE;
+        for (int start = 0; start < records.size(); ) {
+            List<? extends DocumentRecord> page = records.subList(start, Math.min(records.size(), start + pageSize));
+            RestResponse response = sendRead(
+                    "_mget?_source=false",
+                    Map.of("ids", page.stream().map(DocumentRecord::id).toList()));
+            if (exceedsLimit(response) && page.size() > 1) {
+                pageSize = page.size() / 2;
+                continue;
+            }
+            JsonNode results = parseRead(response).required("docs");
+            for (int index = 0; index < page.size(); index++) {
+                if (!results.required(index).required("found").asBoolean()) {
+                    ObjectNode row = Json.MAPPER
+                            .createObjectNode()
+                            .put("_id", page.get(index).id());
+                    if (page.get(index) instanceof DocumentRecord.Delete tombstone) {
+                        row.put("_version", tombstone.version());
+                    }
+                    writeLine(output, row.putNull("_source"));
+                    deleteCount++;
+                }
+            }
+            start += page.size();
+        }
+    }
+
+    private RestResponse sendRead(String endpoint, Object body) throws IOException {
+        String path = "/" + RestRequest.encodeSegment(header.index().name()) + "/" + endpoint;
+        return gateway.executeWithRetries(RestRequest.create("POST", path, body), RETRY_TIMEOUT);
+    }
+
+    /** The cluster's settings limit the hits, the ids and the bytes of one read. */
+    private static boolean exceedsLimit(RestResponse response) {
+        return response.status() == 400 || response.status() == 413;
+    }
+
+    private JsonNode parseRead(RestResponse response) throws IOException {
+        if (!response.isSuccessful()) {
+            throw new IOException(response.describe());
+        }
+        JsonNode body = LiteralJson.readTree(new String(response.body(), UTF_8), HIT_DEPTH);
+        long watermark = body.requiredAt("/_replication/watermark").asLong();
+        if (watermark != region.watermark()) {
+            throw new IOException("the region's watermark rose from " + region.watermark() + " to " + watermark
+                    + ", so it still follows a home");
+        }
+        return body;
+    }
+
+    /** A source can have line breaks, but only between its tokens. */
+    private static void writeLine(Writer output, Object row) throws IOException {
+        output.write(Json.MAPPER.writeValueAsString(row).replace('\n', ' ').replace('\r', ' '));
+        output.write('\n');
+    }
+}
