@@ -1,12 +1,16 @@
 package dev.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.tools.LiteralJson;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.net.URI;
-import java.util.Comparator;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,28 +26,37 @@ final class ElasticdumpCopy {
     /** Copies {@code index} to the second server and back, and compares the documents of all three indexes. */
     static void assertRoundTrip(Server openSearch, Server tidemark, String index)
             throws IOException, InterruptedException {
-        copyIndex(openSearch, index, tidemark, "imported");
-        copyIndex(tidemark, "imported", openSearch, "exported");
+        copyIndex(openSearch, index, tidemark, "imported", 0);
+        copyIndex(tidemark, "imported", openSearch, "exported", 1);
 
-        List<JsonNode> expected = listDocuments(openSearch, index);
+        List<String> expected = listDocuments(openSearch, index);
         assertThat(expected).hasSizeBetween(1001, PAGE_SIZE - 1);
-        // JavaScript writes 1.0 as 1.
-        Comparator<JsonNode> byValue = (left, right) ->
-                left.equals(right) || (left.isNumber() && right.isNumber() && left.asDouble() == right.asDouble())
-                        ? 0
-                        : 1;
-        for (List<JsonNode> copy :
-                List.of(listDocuments(tidemark, "imported"), listDocuments(openSearch, "exported"))) {
-            assertThat(copy)
-                    .zipSatisfy(
-                            expected,
-                            (actual, original) -> assertThat(actual.equals(byValue, original))
-                                    .as("%s equals %s", actual, original)
-                                    .isTrue());
-        }
+        assertThat(listDocuments(tidemark, "imported")).isEqualTo(expected);
+        assertThat(listDocuments(openSearch, "exported")).isEqualTo(expected);
+
+        String source = """
+                {"long":1234567890123456789,"digits":"12345678901234567890","price":1.50,"day":"2024/01/31"}""";
+        openSearch.target().execute(RestRequest.create("PUT", "/literals")).requireJson();
+        openSearch
+                .target()
+                .execute(RestRequest.create("PUT", "/literals/_doc/1?refresh=true", source))
+                .requireJson();
+        copyIndex(openSearch, "literals", tidemark, "literals", 0);
+        assertThat(listDocuments(tidemark, "literals"))
+                .singleElement()
+                .asString()
+                .contains(source);
+
+        tidemark.target()
+                .execute(RestRequest.create("DELETE", "/literals/_doc/1"))
+                .requireJson();
+        assertThatThrownBy(() -> copyDocuments(openSearch, "literals", tidemark, "literals", 0))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("document_deleted_exception");
     }
 
-    private static void copyIndex(Server source, String sourceIndex, Server destination, String destinationIndex)
+    private static void copyIndex(
+            Server source, String sourceIndex, Server destination, String destinationIndex, int commandIndex)
             throws IOException, InterruptedException {
         JsonNode definition = source.target()
                 .execute(RestRequest.create("GET", "/" + sourceIndex))
@@ -53,27 +66,34 @@ final class ElasticdumpCopy {
                 .target()
                 .execute(RestRequest.create("PUT", "/" + destinationIndex, definition))
                 .requireJson();
-        List<String> command = List.of(
-                "npx",
-                "--yes",
-                "--ignore-scripts",
-                "elasticdump@6.131.1",
-                "--limit=1000",
-                "--input=" + source.address().resolve("/" + sourceIndex),
-                "--output=" + destination.address().resolve("/" + destinationIndex));
-
-        Programs.runCommand(new ProcessBuilder(command));
+        copyDocuments(source, sourceIndex, destination, destinationIndex, commandIndex);
     }
 
-    private static List<JsonNode> listDocuments(Server server, String index) throws IOException {
-        return server.target()
-                .executeWithRetries(
-                        RestRequest.create("GET", "/" + index + "/_search?sort=_id&size=" + PAGE_SIZE),
-                        TestCluster.TIMEOUT)
-                .requireJson()
-                .at("/hits/hits")
+    /** {@code commandIndex} selects among the elasticdump commands of the guide. */
+    private static void copyDocuments(
+            Server source, String sourceIndex, Server destination, String destinationIndex, int commandIndex)
+            throws IOException, InterruptedException {
+        String command = Files.readString(Path.of("../docs/migration.md"))
+                .replace("\\\n", " ")
+                .lines()
+                .filter(line -> line.contains("npx elasticdump"))
+                .toList()
+                .get(commandIndex)
+                .replaceFirst(".*npx elasticdump", "npx --yes --ignore-scripts elasticdump@6.131.1")
+                .replaceFirst("--input=\\S+", "--input=" + source.address().resolve("/" + sourceIndex))
+                .replaceFirst(
+                        "--output=\\S+", "--output=" + destination.address().resolve("/" + destinationIndex));
+        Programs.runCommand(new ProcessBuilder("bash", "-c", command));
+    }
+
+    private static List<String> listDocuments(Server server, String index) throws IOException {
+        RestRequest search = RestRequest.create("GET", "/" + index + "/_search?sort=_id&size=" + PAGE_SIZE);
+        byte[] body =
+                server.target().executeWithRetries(search, TestCluster.TIMEOUT).body();
+        return LiteralJson.readTree(new String(body, StandardCharsets.UTF_8), 0)
+                .requiredAt("/hits/hits")
                 .valueStream()
-                .<JsonNode>map(hit -> ((ObjectNode) hit).retain("_id", "_source"))
+                .map(hit -> ((ObjectNode) hit).retain("_id", "_source").toString())
                 .toList();
     }
 }

@@ -132,7 +132,8 @@ public final class Layouts {
             return;
         }
         String name = key.replaceFirst("^index\\.", "");
-        if (IGNORED_SETTINGS.matcher(name).matches()) {
+        boolean isLiftedBlock = name.startsWith("blocks.") && value.asString("").equals("false");
+        if (isLiftedBlock || IGNORED_SETTINGS.matcher(name).matches()) {
             return;
         }
         String[] path = name.split("\\.", MAX_SETTING_DEPTH);

@@ -79,6 +79,7 @@ final class MappingParser {
     RootMapping parseRoot(JsonNode mappings) {
         JsonObjectReader reader = new JsonObjectReader(mappings, "mappings", ERROR_TYPE);
         reader.listProperties("_meta");
+        reader.getChoice("numeric_detection", "false");
         int templateCount = reader.listNodes("dynamic_templates").size();
         if (templateCount > MAX_TEMPLATE_COUNT) {
             throw reader.createError("has more than " + MAX_TEMPLATE_COUNT + " [dynamic_templates]");

@@ -28,6 +28,11 @@ public final class NumericMapping extends FieldMapping {
         String format = type == NumericType.DATE ? parameters.findString("format") : null;
         dateFormat = DateFormat.parseFormat(format == null ? DateFormat.DEFAULT_NAME : format, indexingVersion);
         dateFormat.checkPatterns();
+        // OpenSearch adds this parameter, with its default value, to the date fields that it maps dynamically.
+        String printFormat = format == null ? null : parameters.findString("print_format");
+        if (printFormat != null && !(format + "||").startsWith(printFormat + "||")) {
+            throw parameters.createError("supports only a [print_format] that equals the first of [format]");
+        }
         coerce = type == NumericType.DATE || type == NumericType.BOOLEAN || parameters.getBoolean("coerce", true);
         ignoreMalformed = type != NumericType.BOOLEAN && parameters.getBoolean("ignore_malformed", false);
         ignoreObjects = ignoreMalformed && indexingVersion >= 2;
