@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class FollowerAppender extends GrpcLogAppender {
     /** Observes the appenders of one member, on their threads. */
     interface Observer {
-        void onStarted(FollowerInfo follower);
+        void onStarted(FollowerAppender appender);
 
-        void onStopped(FollowerInfo follower);
+        void onStopped(FollowerAppender appender);
 
         void onUnreadableEntry(RaftLogIOException failure);
 
@@ -65,11 +65,21 @@ final class FollowerAppender extends GrpcLogAppender {
 
     @Override
     public void run() throws IOException {
-        observer.onStarted(getFollower());
+        observer.onStarted(this);
         try {
             super.run();
         } finally {
-            observer.onStopped(getFollower());
+            observer.onStopped(this);
+        }
+    }
+
+    /**
+     * Makes the leader abort the admission of this follower if it has timed out. Ratis checks that only after an append to
+     * the follower, or while the log is idle, so a dead one would block every later membership change.
+     */
+    void checkAdmissionTimeout() {
+        if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
     }
 

@@ -54,6 +54,7 @@ final class LeaderMaintenance {
         long lastLedTerm = driver.getLastLedTerm();
         TermAppends led = driver.getLeaderTerm();
         if (led != null && !led.hasEnded()) {
+            member.checkAdmissionTimeout();
             // Ratis's notification is lost if it comes just before the driver starts the term. And Ratis checks its
             // majority only while no entry is appended, so a cut-off leader would accept writes indefinitely.
             if (!member.isLeader(led.getTerm()) || !member.hasActiveMajority(majorityTimeout)) {

@@ -37,8 +37,10 @@ final class MemberWitness {
 
     /** Starts from the {@code floors} with which {@code identity} has recovered, before it takes part in Raft. */
     synchronized void startRecording(MemberIdentity identity, long incarnation, Floors floors) {
+        // Other floors mean that the recovery has rejected this witness, as after the second restore of one backup.
         LogPosition confirmedLog = findPromises(identity)
-                .filter(promises -> promises.incarnation() == incarnation)
+                .filter(promises -> promises.incarnation() == incarnation
+                        && promises.floors().equals(floors))
                 .map(Promises::confirmedLog)
                 .orElse(LogPosition.NONE);
         file.setValue(new Promises(identity, incarnation, floors, confirmedLog));

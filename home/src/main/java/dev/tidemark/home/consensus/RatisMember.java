@@ -82,7 +82,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     private final AtomicLong voteRequestCount = new AtomicLong();
     private final StallTimer electionTimer = new StallTimer();
     private final AtomicLong callId = new AtomicLong();
-    private final Set<FollowerInfo> followers = ConcurrentHashMap.newKeySet();
+    private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
     private volatile List<MemberId> appliedMembers;
     private volatile @Nullable String failure;
     private volatile boolean campaignDeferred;
@@ -332,6 +332,11 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 clientId, server.getId(), division.getMemberId().getGroupId(), callId.incrementAndGet(), peers)));
     }
 
+    /** Lets {@link #changeMembers} fail if a joining member has stopped answering. Call it periodically. */
+    void checkAdmissionTimeout() {
+        appenders.forEach(FollowerAppender::checkAdmissionTimeout);
+    }
+
     /** Transfers leadership to the most current follower among {@code logNodes}, or steps down if none is responsive. */
     CompletableFuture<Boolean> resignLeadership(List<String> logNodes) {
         RaftPeerId successor = listActiveFollowers(TRANSFER_TIMEOUT)
@@ -400,13 +405,13 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     }
 
     @Override
-    public void onStarted(FollowerInfo follower) {
-        followers.add(follower);
+    public void onStarted(FollowerAppender appender) {
+        appenders.add(appender);
     }
 
     @Override
-    public void onStopped(FollowerInfo follower) {
-        followers.remove(follower);
+    public void onStopped(FollowerAppender appender) {
+        appenders.remove(appender);
     }
 
     @Override
@@ -452,7 +457,8 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     }
 
     private Stream<FollowerInfo> listActiveFollowers(Duration timeout) {
-        return followers.stream()
+        return appenders.stream()
+                .map(FollowerAppender::getFollower)
                 .filter(follower -> follower.getLastRpcResponseTime().elapsedTimeMs() < timeout.toMillis());
     }
 

@@ -11,6 +11,7 @@ import dev.tidemark.core.config.Topology;
 import dev.tidemark.home.consensus.LogCluster.Node;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,30 @@ class LogMembershipTest {
             cluster.assertConverged();
             cluster.startAll();
             cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void admitsAnotherMemberAfterAJoiningOneHasDied(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            cluster.addNodeSpec("log3");
+            RaftPortProxy joiningPort = cluster.getProxy("log3");
+            joiningPort.limitRate(1);
+            publishTopology(cluster, 1);
+            cluster.startNode("log3");
+            await().until(() -> joiningPort.getByteCount() > 0);
+            cluster.killNode("log3");
+            cluster.removeNodeSpec("log3");
+            cluster.addNodeSpec("log4");
+            publishTopology(cluster, 2);
+            LogCluster.Node replacement = cluster.startNode("log4");
+            // Ratis notices the dead member by itself only while the log is idle.
+            await().pollInterval(Duration.ofMillis(50)).until(() -> {
+                cluster.writeValues(1, 8);
+                return replacement.log().isRecovered();
+            });
         }
     }
 
