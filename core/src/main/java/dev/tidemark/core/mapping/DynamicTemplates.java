@@ -83,11 +83,19 @@ final class DynamicTemplates {
         return DETECTED_DATES.countParseSteps() + templates.size() * pathLength;
     }
 
-    /** Returns the fields that receive the values of the unmapped field {@code path}, of any type. */
-    List<FieldMapping> listPossibleTargets(String path) {
-        return Stream.of("string", "long", "double", "boolean", "date")
-                .flatMap(type -> listCopyTargets(path, type).stream())
+    /** Returns the fields that receive the values of {@code field} while it is unmapped. Only a date's format tells their type. */
+    List<FieldMapping> listPossibleTargets(FieldMapping field) {
+        String textType =
+                field instanceof NumericMapping date && date.getTypeName().equals("date")
+                        ? detectTextType(date.getDateFormat().formatMillis(0))
+                        : "string";
+        return Stream.of(textType, "long", "double", "boolean", "date")
+                .flatMap(type -> listCopyTargets(field.getName(), type).stream())
                 .toList();
+    }
+
+    private String detectTextType(String text) {
+        return detectsDates && !YEAR.matcher(text).matches() && DETECTED_DATES.acceptsText(text) ? "date" : "string";
     }
 
     /** Returns the fields that may receive the values of an unmapped field whose path begins with {@code prefix}. */
@@ -150,8 +158,7 @@ final class DynamicTemplates {
             case VALUE_NUMBER_INT -> "long";
             case VALUE_NUMBER_FLOAT -> "double";
             case VALUE_TRUE, VALUE_FALSE -> "boolean";
-            default ->
-                detectsDates && !YEAR.matcher(text).matches() && DETECTED_DATES.acceptsText(text) ? "date" : "string";
+            default -> detectTextType(text);
         };
         return listCopyTargets(path, valueType);
     }

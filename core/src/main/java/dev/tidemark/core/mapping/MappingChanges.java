@@ -152,7 +152,7 @@ public final class MappingChanges {
             String name = field.getName();
             String parentPath = name.substring(0, Math.max(0, name.lastIndexOf('.')));
             if (previous.findDynamic(name) == Dynamic.TRUE && !(next.findMapping(parentPath) instanceof FieldMapping)) {
-                addLostCopies(field, templates.listPossibleTargets(name), next, changes);
+                addLostCopies(field, templates.listPossibleTargets(field), next, changes);
             }
         }
         Set<String> prefixes = new TreeSet<>(previous.listObjectPrefixes());

@@ -36,7 +36,7 @@ final class SchemaCache {
     /** Compiles nothing, so an event loop may call it. */
     void retainLayouts(List<Layout> layouts) {
         Map<Layout, AtomicReference<Schema>> retained = new HashMap<>();
-        layouts.forEach(layout -> retained.put(layout, retainedSchemas.getOrDefault(layout, new AtomicReference<>())));
+        layouts.forEach(layout -> retained.put(layout, new AtomicReference<>(usedSchemas.getIfPresent(layout))));
         retainedSchemas = retained;
     }
 

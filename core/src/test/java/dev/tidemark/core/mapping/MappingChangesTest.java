@@ -29,6 +29,8 @@ class MappingChangesTest {
             [%s] | 'o': {} | []
             [%s] | 'o': {}, 'status': {'type': 'keyword'} | [all]
             [%s] | 'o.status': {'type': 'keyword', 'copy_to': 'all', 'fields': {'raw': {'type': 'keyword'}}} | []
+            [%s] | 'o.since': {'type': 'date'} | []
+            [%s] | 'o.since': {'type': 'date', 'format': 'dd.MM.yyyy'} | [all]
             [%s], 'dynamic': false | 'o': {} | [all]
             [%s], 'dynamic': 'strict' | 'o': {} | []
             [%s], 'date_detection': false | 'o': {} | [all]

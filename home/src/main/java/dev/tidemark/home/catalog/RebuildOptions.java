@@ -60,7 +60,8 @@ public record RebuildOptions(
         if (!unconfirmed.isEmpty()) {
             throw ApiException.illegalArgument(
                     "the new mappings replace the old ones, and change what existing queries match: "
-                            + unconfirmed + "; keep these fields, or confirm with \"" + CONFIRMED_FIELDS_KEY + "\": "
+                            + unconfirmed + "; keep these fields and each [copy_to], or confirm a rebuild with \""
+                            + CONFIRMED_FIELDS_KEY + "\": "
                             + Json.MAPPER.writeValueAsString(changes.keySet())
                             + " (--confirm-field-changes of tidemark rebuild)");
         }

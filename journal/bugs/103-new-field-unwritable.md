@@ -1,0 +1,20 @@
+# 103. A cut-off region makes a new field unwritable
+
+**Found by:** an independent model tester of rebuilds.
+
+**How it showed:** Under `dynamic: strict`, `PUT _mapping` was acknowledged, but writes with the field got 400 while another
+region was cut off.
+
+**Cause:** Home checked each write against the generation of that region too.
+
+**Fix:** Once a region serves a newer generation, home no longer enforces `strict` for an older one, unless it is kept for a
+rollback. A replica now indexes the mapped fields of such a document. It still reports the violation, which fails a rebuild.
+
+**Tests:** `RebuildTest.acceptsANewFieldOfAStrictMappingOnceARegionServesIt`, `BufferSegmentTest`; the script
+`rebuild_put_mapping`.
+
+**Cost:** A replica of 0.2.0 stores such a document unindexed, so a strict mapping must not be extended during the rolling
+upgrade. A value that only a widened type can hold still waits for the last region, which could not index it.
+
+**Rejected or tried in vain:** Acknowledging only after every region has switched: one outage would block all mapping
+changes.
