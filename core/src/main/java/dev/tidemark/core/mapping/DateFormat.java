@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class DateFormat {
     private static final int STEPS_PER_ALTERNATIVE = 200;
     static final String DEFAULT_NAME = "strict_date_optional_time||epoch_millis";
+    private static final int MAX_OPTIONAL_SECTION_COUNT = 256;
     public static final DateFormat DEFAULT = parseFormat(DEFAULT_NAME);
 
     private final String format;
@@ -38,7 +39,13 @@ public final class DateFormat {
 
     /** Compiles the {@code format} of a search, or throws {@link IllegalArgumentException}. */
     public static DateFormat parseFormat(String format) {
-        return parseFormat(format, Layout.CURRENT_INDEXING_VERSION);
+        // The JDK recurses for each optional section of a pattern.
+        if (format.chars().filter(character -> character == '[').count() > MAX_OPTIONAL_SECTION_COUNT) {
+            throw new IllegalArgumentException(
+                    "a date [format] has more than " + MAX_OPTIONAL_SECTION_COUNT + " optional sections");
+        }
+        // The prefix 8 selected java.time patterns in Elasticsearch 6.
+        return parseFormat(format.startsWith("8") ? format.substring(1) : format, Layout.CURRENT_INDEXING_VERSION);
     }
 
     static DateFormat parseFormat(String format, int indexingVersion) {

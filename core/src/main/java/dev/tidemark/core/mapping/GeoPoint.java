@@ -30,8 +30,13 @@ public record GeoPoint(double latitude, double longitude) {
 
     /** Parses {@code {lat, lon}}, GeoJSON, {@code [lon, lat]}, {@code "lat,lon"}, well-known text or a geohash. */
     public static GeoPoint parsePoint(JsonNode value) {
+        return parseCorner(value, false, false);
+    }
+
+    /** Like {@link #parsePoint}, which takes the south-west corner of a geohash's cell, as OpenSearch does. */
+    public static GeoPoint parseCorner(JsonNode value, boolean north, boolean east) {
         if (value.isString()) {
-            return parseText(value.asString());
+            return parseText(value.asString(), north, east);
         }
         if (value.isArray()
                 && (value.size() == 2 || value.size() == 3)
@@ -48,7 +53,7 @@ public record GeoPoint(double latitude, double longitude) {
             return parsePoint(value.get("coordinates"));
         }
         if (value.size() == 1 && value.path("geohash").isString()) {
-            return decodeGeohash(value.get("geohash").asString());
+            return decodeGeohash(value.get("geohash").asString(), north, east);
         }
         throw new IllegalArgumentException("expected a geo point, such as {\"lat\": 1, \"lon\": 2}");
     }
@@ -61,6 +66,10 @@ public record GeoPoint(double latitude, double longitude) {
     }
 
     static GeoPoint parseText(String text) {
+        return parseText(text, false, false);
+    }
+
+    private static GeoPoint parseText(String text, boolean north, boolean east) {
         String[] parts = text.split(",", 4);
         if (parts.length == 2 || parts.length == 3) {
             return new GeoPoint(Double.parseDouble(parts[0]), Double.parseDouble(parts[1]));
@@ -68,11 +77,10 @@ public record GeoPoint(double latitude, double longitude) {
         Matcher matcher = WELL_KNOWN_TEXT.matcher(text);
         return matcher.matches()
                 ? new GeoPoint(Double.parseDouble(matcher.group(2)), Double.parseDouble(matcher.group(1)))
-                : decodeGeohash(text);
+                : decodeGeohash(text, north, east);
     }
 
-    /** Returns the south-west corner of the cell, as OpenSearch does. */
-    private static GeoPoint decodeGeohash(String geohash) {
+    private static GeoPoint decodeGeohash(String geohash, boolean north, boolean east) {
         double[] origin = {-180, -90};
         double[] extent = {360, 180};
         if (geohash.isEmpty()) {
@@ -90,6 +98,6 @@ public record GeoPoint(double latitude, double longitude) {
                 origin[axis] += ((digit >> (4 - bit)) & 1) * extent[axis];
             }
         }
-        return new GeoPoint(origin[1], origin[0]);
+        return new GeoPoint(origin[1] + (north ? extent[1] : 0), origin[0] + (east ? extent[0] : 0));
     }
 }

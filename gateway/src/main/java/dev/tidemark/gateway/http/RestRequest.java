@@ -172,6 +172,10 @@ public final class RestRequest {
 
     /** Reserves an upper bound of the heap for the body as a JSON tree, which can be 40 times its size. */
     public void reserveMemoryForTree() {
+        reserveMemory(estimateTreeBytes(body));
+    }
+
+    public static long estimateTreeBytes(byte[] body) {
         long byteCount = 3L * body.length;
         for (byte character : body) {
             byteCount += switch (character) {
@@ -180,7 +184,7 @@ public final class RestRequest {
                 default -> 0;
             };
         }
-        reserveMemory(byteCount);
+        return byteCount;
     }
 
     /** Cancels {@code future} if the client closes its connection first, and returns it. */

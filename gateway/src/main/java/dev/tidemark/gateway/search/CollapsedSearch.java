@@ -180,7 +180,8 @@ final class CollapsedSearch {
 
     private JsonNode getKey(JsonNode hit) {
         JsonNode values = hit.path("fields").path(fieldName);
-        if (values.size() > 1) {
+        // A field that several elements of docvalue_fields select has each value several times.
+        if (values.valueStream().distinct().count() > 1) {
             throw ApiException.illegalArgument("[collapse] needs a single value, but document ["
                     + hit.path("_id").asString("") + "] has several in [" + fieldName + "]");
         }

@@ -34,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -115,6 +117,16 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
     /** Opens or extends the point on the index nodes. The result reads it, with the catalog and the nodes of {@code current}. */
     CompletableFuture<ReadSession> openSession(
             RoleContext context, ReadSession current, boolean isNew, long keepAliveMillis) {
+        return openSession(context, current, isNew, keepAliveMillis, null).thenApply(Function.identity());
+    }
+
+    /** The nodes store {@code scrollBody} with a new point, and return it from then on. */
+    CompletableFuture<PinnedSession> openSession(
+            RoleContext context,
+            ReadSession current,
+            boolean isNew,
+            long keepAliveMillis,
+            byte @Nullable [] scrollBody) {
         IndexMetadata index = current.getCatalog()
                 .findIndex(indexId)
                 .filter(found -> found.name().equals(indexName)
@@ -129,20 +141,29 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                             .computeIfAbsent(node, _ -> new ArrayList<>())
                             .add(shard));
         }
-        Map<String, CompletableFuture<List<ShardId>>> calls = new HashMap<>();
+        Map<String, CompletableFuture<PointInTimeRequest.HeldShards>> calls = new HashMap<>();
         shardsByNode.forEach((node, placed) ->
-                calls.put(node, callNode(context, node, isNew ? placed : List.of(), keepAliveMillis)));
+                calls.put(node, callNode(context, node, isNew ? placed : List.of(), keepAliveMillis, scrollBody)));
         return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
                 .handle((_, failure) -> {
                     List<String> nodes = new ArrayList<>(calls.keySet());
                     Collections.shuffle(nodes);
                     Map<ShardId, String> holders = new HashMap<>();
+                    List<byte @Nullable []> storedBodies = new ArrayList<>();
                     nodes.forEach(node -> Objects.requireNonNull(calls.get(node))
-                            .exceptionally(_ -> List.of())
-                            .join()
-                            .forEach(shard -> holders.put(shard, node)));
+                            .thenAccept(held -> held.shards().forEach(shard -> {
+                                holders.put(shard, node);
+                                storedBodies.add(held.scrollBody());
+                            })));
                     if (holders.keySet().containsAll(shards)) {
-                        return new PinnedSession(current, watermark, holders);
+                        // A node of 0.2.0 stores no body, so a new scroll then keeps it in its id.
+                        byte[] storedBody = isNew && storedBodies.contains(null)
+                                ? null
+                                : storedBodies.stream()
+                                        .filter(Objects::nonNull)
+                                        .findAny()
+                                        .orElse(null);
+                        return new PinnedSession(current, watermark, holders, storedBody);
                     }
                     if (!isNew) {
                         throw failure == null
@@ -161,8 +182,14 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
     static CompletableFuture<ObjectNode> closePoints(
             RoleContext context, ObjectNode body, String key, Function<String, PointInTime> decoder) {
         JsonObjectReader reader = new JsonObjectReader(body, "request", "illegal_argument_exception");
-        List<String> ids = reader.listStrings(key);
+        List<String> ids = reader.listStrings(key).stream()
+                .flatMap(text -> Stream.of(text.split(",", MAX_CLOSED_COUNT + 1)))
+                .limit(MAX_CLOSED_COUNT + 1L)
+                .toList();
         reader.rejectUnreadKeys();
+        if (ids.contains("_all")) {
+            throw reader.createError("does not support [_all] in [" + key + "]; list the ids");
+        }
         if (ids.isEmpty() || ids.size() > MAX_CLOSED_COUNT) {
             throw reader.createError("needs 1 to " + MAX_CLOSED_COUNT + " values in [" + key + "]");
         }
@@ -181,8 +208,9 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
     /** Returns whether a node held the point. One that does not answer closes it when it expires. */
     CompletableFuture<Boolean> closePoint(RoleContext context) {
         return context.getTopology().listNodes(context.node().region(), Role.INDEX).stream()
-                .map(node -> callNode(context, node, List.of(), PointInTimeRequest.CLOSE)
-                        .handle((shards, failure) -> failure == null && !shards.isEmpty()))
+                .map(node -> callNode(context, node, List.of(), PointInTimeRequest.CLOSE, null)
+                        .handle((held, failure) ->
+                                failure == null && !held.shards().isEmpty()))
                 .reduce(
                         CompletableFuture.completedFuture(false),
                         (first, second) -> first.thenCombine(second, Boolean::logicalOr));
@@ -201,8 +229,12 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                 memoryReserver);
     }
 
-    private CompletableFuture<List<ShardId>> callNode(
-            RoleContext context, String node, List<ShardId> shardsToOpen, long keepAliveMillis) {
+    private CompletableFuture<PointInTimeRequest.HeldShards> callNode(
+            RoleContext context,
+            String node,
+            List<ShardId> shardsToOpen,
+            long keepAliveMillis,
+            byte @Nullable [] scrollBody) {
         if (!context.endpoint().isResponsive(node)) {
             return CompletableFuture.failedFuture(
                     new ReplicaUnavailableException("node [" + node + "] is unresponsive"));
@@ -211,9 +243,8 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                 .call(
                         new Address(node, Role.INDEX),
                         Lane.REQUEST,
-                        new PointInTimeRequest(id, watermark, shardsToOpen, keepAliveMillis, requestScoped),
-                        CALL_TIMEOUT)
-                .thenApply(PointInTimeRequest.HeldShards::shards);
+                        new PointInTimeRequest(id, watermark, shardsToOpen, keepAliveMillis, requestScoped, scrollBody),
+                        CALL_TIMEOUT);
     }
 
     private static ApiException createMissingError() {
@@ -224,7 +255,8 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                         + "or it belongs to another region or generation");
     }
 
-    private record PinnedSession(ReadSession current, long watermark, Map<ShardId, String> holders)
+    record PinnedSession(
+            ReadSession current, long watermark, Map<ShardId, String> holders, byte @Nullable [] scrollBody)
             implements ReadSession {
         @Override
         public long getWatermark() {

@@ -142,8 +142,8 @@ public final class ReadOperations {
         Search search = ReadRequests.parseSearch(indexName, parameters, json, null);
         ObjectNode body = Scroll.createBody(search);
         return new Read(search.indexName(), (task, session) -> {
-            Scroll scroll =
-                    new Scroll(PointInTime.createPoint(search.indexName(), session), body, null, task.getNowMillis());
+            Scroll scroll = new Scroll(
+                    PointInTime.createPoint(search.indexName(), session), body, false, null, task.getNowMillis());
             // Without a first page, the client could not close the point.
             return readScrollPage(scroll, search, keepAliveMillis, task, session)
                     .exceptionallyCompose(failure -> scroll.point()
@@ -153,11 +153,24 @@ public final class ReadOperations {
     }
 
     private CompletableFuture<ResponseWriter> readScrollPage(
-            Scroll scroll, Search search, long keepAliveMillis, ReadTask task, ReadSession session) {
+            Scroll scroll, @Nullable Search firstSearch, long keepAliveMillis, ReadTask task, ReadSession session) {
         return scroll.point()
-                .openSession(context, session, scroll.total() == null, keepAliveMillis)
+                .openSession(context, session, scroll.total() == null, keepAliveMillis, scroll.findBodyToStore())
                 .thenComposeAsync(
-                        pinned -> scroll.readPage(new SubSearches(search, task, pinned, limits, new AtomicLong())),
+                        pinned -> {
+                            byte[] storedBody = pinned.scrollBody();
+                            if (storedBody != null && firstSearch == null) {
+                                task.reserveMemory(RestRequest.estimateTreeBytes(storedBody));
+                            }
+                            Scroll resolved = scroll.resolveBody(storedBody);
+                            Search search = firstSearch != null
+                                    ? firstSearch
+                                    : ReadRequests.parseSearch(
+                                            scroll.point().indexName(), Map.of(), resolved.body(), null);
+                            return resolved.readPage(
+                                    new SubSearches(search, task, pinned, limits, new AtomicLong()),
+                                    firstSearch == null ? scroll.storedOnNodes() : storedBody != null);
+                        },
                         workers);
     }
 
@@ -171,10 +184,9 @@ public final class ReadOperations {
             // Every page repeats the total of the first, in that page's format.
             parameters.getFlag("rest_total_hits_as_int");
             parameters.reader.rejectUnreadKeys();
-            Search search = ReadRequests.parseSearch(scroll.point().indexName(), Map.of(), scroll.body(), null);
-            return new Read(search.indexName(), (task, session) -> {
+            return new Read(scroll.point().indexName(), (task, session) -> {
                 scroll.point().checkDemand(demand, session);
-                return readScrollPage(scroll, search, keepAliveMillis, task, session);
+                return readScrollPage(scroll, null, keepAliveMillis, task, session);
             });
         });
     }

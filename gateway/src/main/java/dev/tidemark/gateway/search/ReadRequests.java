@@ -82,6 +82,14 @@ final class ReadRequests {
         List<Search> searches = new ArrayList<>();
         ReadParameters header = null;
         while (lines.advanceLine()) {
+            if (header != null && lines.getStart() == lines.getEnd()) {
+                int lineNumber = lines.getLineNumber();
+                if (lines.advanceToNonBlankLine()) {
+                    throw ApiException.illegalArgument(
+                            "line " + lineNumber + " of the _msearch body is blank; expected a search");
+                }
+                break;
+            }
             ObjectNode line = ReadParameters.parseBody(bytes, lines.getStart(), lines.getEnd() - lines.getStart());
             if (header == null) {
                 header = new ReadParameters(line);

@@ -18,11 +18,20 @@ import tools.jackson.databind.node.ObjectNode;
  * continue it, and a repeated request returns the same page.
  *
  * @param body the search for the next page, whose sort ends with {@code _doc}
+ * @param storedOnNodes whether {@code body} has only {@code search_after}, and the index nodes hold the rest with the point
  * @param total the {@code hits.total} of the first page; null before that
  * @param nowMillis the value of {@code now} on every page
  */
-record Scroll(PointInTime point, ObjectNode body, @Nullable JsonNode total, long nowMillis) {
+record Scroll(
+        PointInTime point,
+        ObjectNode body,
+        boolean storedOnNodes,
+        @Nullable JsonNode total,
+        long nowMillis) {
     private static final int MAX_BODY_BYTES = 1 << 20;
+
+    /** Clients send the id in the request line, which proxies limit to as little as 4 kB. */
+    private static final int MAX_INLINE_BODY_BYTES = 2048;
 
     /** Returns the search for the first page. */
     static ObjectNode createBody(SearchOperation.Search search) {
@@ -46,26 +55,53 @@ record Scroll(PointInTime point, ObjectNode body, @Nullable JsonNode total, long
         String[] parts = text.split("\\.", 2);
         byte[] json = RestRequest.parseValue("scroll_id", parts[parts.length - 1], Base64.getUrlDecoder()::decode);
         ObjectNode state = ReadParameters.parseBody(json, 0, json.length);
-        if (!(state.get("body") instanceof ObjectNode body)
+        boolean storedOnNodes = state.has("cursor");
+        if (!(state.get(storedOnNodes ? "cursor" : "body") instanceof ObjectNode body)
                 || !state.path("now").canConvertToLong()) {
             throw ApiException.illegalArgument("invalid [scroll_id]");
         }
         return new Scroll(
                 PointInTime.decodeId(parts[0]),
                 body,
+                storedOnNodes,
                 state.path("total"),
                 state.get("now").asLong());
     }
 
-    CompletableFuture<ResponseWriter> readPage(SubSearches searches) {
+    /** Returns the search of the later pages if this is the first, and the id cannot hold it. */
+    byte @Nullable [] findBodyToStore() {
+        byte[] json = total == null ? Json.MAPPER.writeValueAsBytes(createNextBody()) : null;
+        return json != null && json.length > MAX_INLINE_BODY_BYTES ? json : null;
+    }
+
+    /** Returns this position with its whole search. */
+    Scroll resolveBody(byte @Nullable [] storedBody) {
+        if (!storedOnNodes) {
+            return this;
+        }
+        if (storedBody == null) {
+            throw ApiException.illegalArgument("invalid [scroll_id]: its point in time has no search");
+        }
+        return new Scroll(
+                point,
+                ReadParameters.parseBody(storedBody, 0, storedBody.length).setAll(body),
+                false,
+                total,
+                nowMillis);
+    }
+
+    private ObjectNode createNextBody() {
+        return body.deepCopy().put("track_total_hits", false).remove(List.of("aggs", "aggregations", "suggest"));
+    }
+
+    CompletableFuture<ResponseWriter> readPage(SubSearches searches, boolean omitsBodyFromId) {
         searches.task().setNowMillis(nowMillis);
         return ComposedSearch.composeResponse(searches, body).thenApply(response -> {
             ObjectNode hits = response.withObjectProperty("hits");
             if (total != null) {
                 hits.set("total", total);
             }
-            ObjectNode nextBody =
-                    body.deepCopy().put("track_total_hits", false).remove(List.of("aggs", "aggregations", "suggest"));
+            ObjectNode nextBody = omitsBodyFromId ? createNextBody().retain("search_after") : createNextBody();
             List<JsonNode> requestedSort = body.path("sort")
                     .valueStream()
                     .limit(Math.max(0, body.path("sort").size() - 1))
@@ -85,7 +121,7 @@ record Scroll(PointInTime point, ObjectNode body, @Nullable JsonNode total, long
             byte[] state = Json.MAPPER.writeValueAsBytes(Json.MAPPER
                     .createObjectNode()
                     .put("now", nowMillis)
-                    .set("body", nextBody)
+                    .set(omitsBodyFromId ? "cursor" : "body", nextBody)
                     .set("total", hits.get("total")));
             response.put(
                     "_scroll_id",

@@ -22,7 +22,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -37,6 +39,10 @@ record SubSearches(
         long startMillis) {
     /** An upper bound for a JSON tree of a response, in which keys are shared. */
     private static final int HEAP_BYTES_PER_BYTE = 16;
+
+    /** Keyed buckets can have equal names. The last one remains, as it would in the client's parser. */
+    private static final ObjectReader RESPONSE_READER =
+            Json.MAPPER.reader().without(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
     /** The timeout starts now, so that it excludes the wait for a fresh read point. */
     SubSearches(Search parent, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) {
@@ -100,7 +106,7 @@ record SubSearches(
                             byte[] response = JsonOutput.writeObject(
                                     ((ResponseWriter.ObjectWriter) writer).content(),
                                     length -> memoryReserver.accept(length * HEAP_BYTES_PER_BYTE));
-                            try (JsonParser parser = Json.MAPPER.createParser(response)) {
+                            try (JsonParser parser = RESPONSE_READER.createParser(response)) {
                                 parser.nextToken();
                                 return readObject(parser, response);
                             }

@@ -205,6 +205,13 @@ final class DeleteByQuery {
     }
 
     RestResponse formatResult(long tookMs, boolean timedOut) {
+        if (timedOut && failures.isEmpty()) {
+            throw createError(
+                    504,
+                    "timeout_exception",
+                    "the deletes are saved up to seq_no [" + lastSeqNo
+                            + "], but were not searchable in this region within [timeout]");
+        }
         ObjectNode body = Json.MAPPER
                 .createObjectNode()
                 .put("took", tookMs)

@@ -77,4 +77,36 @@ class AggregationParametersTest {
         assertThat(result.findValuesAsString("key_as_string"))
                 .containsExactly("2024-11-03T" + expectedStart + ":00.000-04:00");
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "long, 1700000000000000001, 1700000000000000002, 1700000000000000003",
+        "long, 9223372036854775805, 9223372036854775806, 9223372036854775807",
+        "double, -0.0, 0, 1"
+    })
+    void countsInARangeWhatTheRangeQueryMatches(String type, String lower, String from, String to) throws IOException {
+        JsonNode result = computeAggregation(
+                "'type': '" + type + "'",
+                "{'range': {'field': 'n', 'ranges': [{'from': %s}, {'from': %s}, {'from': '%s', 'to': %s}]}}"
+                        .formatted(to, from, from, to),
+                lower,
+                from,
+                to);
+        assertThat(result.findValuesAsString("doc_count")).containsExactlyInAnyOrder("1", "2", "1");
+    }
+
+    @Test
+    void takesAnEmptyListOfNumbersForNoFilter() throws IOException {
+        assertThat(computeAggregation("'type': 'integer'", "{'terms': {'field': 'n', 'include': []}}", "5")
+                        .get("buckets"))
+                .hasSize(1);
+    }
+
+    @Test
+    void stripsThePrefixOfAJavaTimePattern() throws IOException {
+        assertThat(computeAggregation("'type': 'date'", "{'max': {'field': 'n', 'format': '8yyyy'}}", "'2024-03-01'")
+                        .get("value_as_string")
+                        .asString())
+                .isEqualTo("2024");
+    }
 }

@@ -1,13 +1,16 @@
 package dev.tidemark.gateway.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.gateway.http.Access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -80,5 +83,29 @@ class DeleteByQueryTest {
         server.deleteHook = server::revokeWriteKey;
         assertThat(deleteMatches("{'match_all': {}}").status()).isEqualTo(401);
         assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT - 1000);
+    }
+
+    @Test
+    void reportsAConflictForAMatchThatChangesBeforeItsPage() throws IOException {
+        String lastId = Integer.toString(DOCUMENT_COUNT);
+        server.deleteHook = () -> {
+            if (server.changedIds.add(lastId)) {
+                index.fixture.advanceWatermark(
+                        List.of(new Put(index.fixture.getWatermark(), 1, lastId, 2, "{}".getBytes(UTF_8))));
+            }
+        };
+        RawConnection.Response response = deleteMatches("{'match_all': {}}");
+        assertThat(response.status()).isEqualTo(409);
+        assertThat(response.getText()).contains("\"total\":5000", "\"deleted\":4999", "\"version_conflicts\":1");
+    }
+
+    @Test
+    void reportsARefreshThatTimesOut() throws IOException {
+        RawConnection.Response response = server.sendPost(
+                Access.WRITE,
+                "/items/_delete_by_query?refresh=true&timeout=5s",
+                "{'query': {'ids': {'values': ['1']}}}");
+        assertThat(response.status()).isEqualTo(504);
+        assertThat(response.getText()).contains("saved up to seq_no");
     }
 }

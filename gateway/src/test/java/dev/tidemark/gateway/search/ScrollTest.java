@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -71,6 +72,44 @@ class ScrollTest {
             assertThat(second.has("suggest")).isFalse();
             assertThat(List.of(first, second))
                     .allMatch(page -> page.findValues("sort").isEmpty());
+        }
+    }
+
+    @Test
+    void keepsTheIdOfALargeSearchShortAndClosesAListOfIds() throws IOException {
+        try (SmallIndex index = new SmallIndex("{}", Collections.nCopies(4, "{}"))) {
+            ReadOperations operations = index.fixture.operations;
+            byte[] body = "{\"size\": 1, \"query\": {\"ids\": {\"values\": %s}}}"
+                    .formatted(IntStream.range(0, 3000)
+                            .filter(id -> id != 2)
+                            .boxed()
+                            .toList())
+                    .getBytes(UTF_8);
+            List<String> scrollIds = new ArrayList<>();
+            while (scrollIds.size() < 2) {
+                JsonNode page = Json.MAPPER.readTree(operations
+                        .search("items", Map.of("scroll", "10m"), body, FreshnessDemand.NONE, _ -> {})
+                        .join()
+                        .body());
+                for (String expectedId : List.of("1", "3", "4", "", "")) {
+                    assertThat(String.join("", page.findValuesAsString("_id"))).isEqualTo(expectedId);
+                    assertThat(page.required("_scroll_id").asString().length()).isLessThan(1000);
+                    page = Json.MAPPER.readTree(operations
+                            .continueScroll(
+                                    Json.MAPPER.createObjectNode().set("scroll_id", page.get("_scroll_id")),
+                                    FreshnessDemand.NONE,
+                                    _ -> {})
+                            .join()
+                            .body());
+                }
+                scrollIds.add(page.required("_scroll_id").asString());
+            }
+            assertThat(operations
+                            .closeScrolls(Json.MAPPER.createObjectNode().put("scroll_id", String.join(",", scrollIds)))
+                            .join()
+                            .get("num_freed")
+                            .asInt())
+                    .isEqualTo(2);
         }
     }
 }

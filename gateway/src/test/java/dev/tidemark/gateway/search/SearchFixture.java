@@ -153,7 +153,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
                 endpoint,
                 loop,
                 random,
-                simulated.metrics());
+                new SimpleMeterRegistry());
         metrics = context.metrics();
         service = ShardSearchService.start(
                 context, this, IndexRole.createScheduler(context).getReadQueue());
@@ -312,7 +312,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
         PointInTimeRequest opened = endpoint.lastOpenedPoint;
         if (opened != null) {
             callNode(new PointInTimeRequest(
-                            opened.id(), opened.watermark(), List.of(), PointInTimeRequest.CLOSE, false))
+                            opened.id(), opened.watermark(), List.of(), PointInTimeRequest.CLOSE, false, null))
                     .join();
         }
     }

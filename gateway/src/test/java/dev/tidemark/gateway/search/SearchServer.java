@@ -3,6 +3,7 @@ package dev.tidemark.gateway.search;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.channel.uplink.HomeClient;
+import dev.tidemark.core.ApiError;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.DocumentRecord;
@@ -38,10 +39,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
@@ -54,6 +56,9 @@ final class SearchServer implements HomeClient, AutoCloseable {
 
     /** Runs after each batch of deletes, before home responds. */
     volatile Runnable deleteHook = () -> {};
+
+    /** The ids whose deletes get a version conflict. */
+    final Set<String> changedIds = ConcurrentHashMap.newKeySet();
 
     private final SearchFixture fixture;
     private final SecurityDirectory files;
@@ -126,16 +131,22 @@ final class SearchServer implements HomeClient, AutoCloseable {
     }
 
     private WriteResponse applyDeletes(WriteRequest request) {
-        long seqNo = fixture.getWatermark();
+        // The watermark never reaches this position, so a refresh times out.
+        long seqNo = 2 * fixture.getWatermark();
         if (!request.operations().isEmpty()) {
             fixture.advanceWatermark(request.operations().stream()
+                    .filter(operation -> !changedIds.contains(operation.id()))
                     .map(operation -> new DocumentRecord.Delete(seqNo, 1, operation.id(), 2))
                     .toList());
             deleteHook.run();
         }
         return new WriteResponse(
-                Collections.nCopies(
-                        request.operations().size(), new WriteResult(WriteResult.Outcome.DELETED, 2, seqNo, null)),
+                request.operations().stream()
+                        .map(operation -> changedIds.contains(operation.id())
+                                ? WriteResult.ofFailure(
+                                        new ApiError(409, "version_conflict_engine_exception", "changed"))
+                                : new WriteResult(WriteResult.Outcome.DELETED, 2, seqNo, null))
+                        .toList(),
                 TIMESTAMP);
     }
 

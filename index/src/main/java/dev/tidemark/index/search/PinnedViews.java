@@ -27,6 +27,7 @@ import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.IndexSearcher;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +62,7 @@ final class PinnedViews {
         final long openedNanos;
         final boolean requestScoped;
         long lifetimeNanos;
+        byte @Nullable [] scrollBody;
 
         Point(long watermark, long openedNanos, boolean requestScoped) {
             this.requestScoped = requestScoped;
@@ -83,7 +85,7 @@ final class PinnedViews {
         }
         Point point = points.get(request.id());
         if (point == null || point.watermark != request.watermark()) {
-            return new PointInTimeRequest.HeldShards(List.of());
+            return new PointInTimeRequest.HeldShards(List.of(), null);
         }
         long requestedNanos = nowNanos - point.openedNanos + TimeUnit.MILLISECONDS.toNanos(request.keepAliveMillis());
         point.lifetimeNanos = Math.clamp(
@@ -91,7 +93,7 @@ final class PinnedViews {
         if (request.keepAliveMillis() == PointInTimeRequest.CLOSE) {
             closePoints(point::equals);
         }
-        return new PointInTimeRequest.HeldShards(List.copyOf(point.views.keySet()));
+        return new PointInTimeRequest.HeldShards(List.copyOf(point.views.keySet()), point.scrollBody);
     }
 
     private void openPoint(PointInTimeRequest request, Point point) {
@@ -105,6 +107,7 @@ final class PinnedViews {
                     .acquireView(shard, request.watermark())
                     .ifPresent(view -> point.views.put(shard, new SharedView(view)));
         }
+        point.scrollBody = request.scrollBody();
         points.put(request.id(), point);
     }
 

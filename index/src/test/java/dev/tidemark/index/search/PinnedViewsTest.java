@@ -91,7 +91,7 @@ class PinnedViewsTest implements ShardViews {
     }
 
     private void openPoint(long id) {
-        views.updatePoint(new PointInTimeRequest(id, watermark, List.of(SHARD), 60_000, false));
+        views.updatePoint(new PointInTimeRequest(id, watermark, List.of(SHARD), 60_000, false, null));
     }
 
     private void advanceClock(Duration duration) {
@@ -115,7 +115,7 @@ class PinnedViewsTest implements ShardViews {
     @Test
     void extendsAPointOnlyUpToItsMaximumLifetime() {
         openPoint(1);
-        while (!views.updatePoint(new PointInTimeRequest(1, 1, List.of(), 60_000, false))
+        while (!views.updatePoint(new PointInTimeRequest(1, 1, List.of(), 60_000, false, null))
                         .shards()
                         .isEmpty()
                 && nowNanos < Duration.ofDays(1).toNanos()) {
@@ -127,15 +127,15 @@ class PinnedViewsTest implements ShardViews {
     @Test
     void limitsNeitherTheNumberNorTheLifetimeOfRequestScopedPoints() {
         LongStream.range(0, PinnedViews.MAX_POINT_COUNT).forEach(this::openPoint);
-        views.updatePoint(new PointInTimeRequest(-1, 1, List.of(SHARD), 60_000, true));
+        views.updatePoint(new PointInTimeRequest(-1, 1, List.of(SHARD), 60_000, true, null));
         while (nowNanos < 2 * PinnedViews.MAX_LIFETIME.toNanos()) {
             advanceClock(Duration.ofSeconds(30));
-            assertThat(views.updatePoint(new PointInTimeRequest(-1, 1, List.of(), 60_000, true))
+            assertThat(views.updatePoint(new PointInTimeRequest(-1, 1, List.of(), 60_000, true, null))
                             .shards())
                     .containsExactly(SHARD);
         }
         advanceClock(Duration.ofSeconds(61));
-        assertThat(views.updatePoint(new PointInTimeRequest(-1, 1, List.of(), 60_000, true))
+        assertThat(views.updatePoint(new PointInTimeRequest(-1, 1, List.of(), 60_000, true, null))
                         .shards())
                 .isEmpty();
     }
@@ -154,7 +154,7 @@ class PinnedViewsTest implements ShardViews {
         diskFull = true;
         advanceClock(PinnedViews.COPY_GRACE_PERIOD);
         assertThat(countReferences()).isOne();
-        assertThat(views.updatePoint(new PointInTimeRequest(0, 1, List.of(), 0, false))
+        assertThat(views.updatePoint(new PointInTimeRequest(0, 1, List.of(), 0, false, null))
                         .shards())
                 .containsExactly(SHARD);
     }

@@ -5,6 +5,7 @@ import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.index.search.cache.CachedSegment;
 import dev.tidemark.index.search.query.DateMath;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -65,21 +66,19 @@ record NumericValues(
     }
 
     /**
-     * Returns the encoded value nearest to {@code bound} in a floating-point field, as for indexed values. In another
-     * field, returns the lowest value that is at least {@code bound} as a double, or else the highest long.
+     * Returns the lowest encoded value that a {@code range} query with {@code gte} matches. It can be outside the range of a long.
+     * {@code bound} is the result of {@link #parseBound} for {@code json}, which is null if the bound is open.
      */
-    long encodeBound(double bound) {
-        if (type.isFloatingPoint()) {
-            // Narrowing would round the request's decimal twice.
-            double nearest = type == NumericType.FLOAT ? (double) Float.parseFloat(Double.toString(bound)) : bound;
-            // -0.0 has the lower encoding of the two zeros.
-            return type.encodeDouble(bound == 0 ? -0.0 : nearest);
+    BigDecimal encodeBound(@Nullable JsonNode json, double bound) {
+        if (json != null && type.isFloatingPoint()) {
+            // Narrowing the double would round twice.
+            return BigDecimal.valueOf(
+                    type.encodeDouble(type == NumericType.FLOAT ? (double) Float.parseFloat(json.asString()) : bound));
         }
-        long value = (long) Math.ceil(bound);
-        while (value > Long.MIN_VALUE && (double) (value - 1) >= bound) {
-            value--;
-        }
-        return value;
+        // A double holds every integer only up to 2^53.
+        return json != null && !isFormatted() && json.asString().matches("[-+]?\\d{1,19}")
+                ? new BigDecimal(json.asString())
+                : new BigDecimal(Math.ceil(Math.clamp(bound, -0x1p64, 0x1p64)));
     }
 
     boolean isFormatted() {

@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.aggregation;
 
 import dev.tidemark.core.JsonObjectReader;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,11 +13,14 @@ import tools.jackson.databind.JsonNode;
 final class RangeAggregation extends BucketAggregation {
     private static final int MAX_RANGE_COUNT = 1024;
 
-    record Range(String key, double from, double to) {
-        /** Returns the highest encoded value that the range contains. */
-        long encodeMaximum(NumericValues values) {
-            long end = values.encodeBound(to);
-            return end == Long.MAX_VALUE && to > 0x1p63 ? end : end - 1;
+    /** The range contains the encoded values from {@code minimum} to {@code maximum}. The doubles are for the response. */
+    record Range(String key, double from, double to, long minimum, long maximum) {
+        static Range createRange(String key, double from, double to, BigDecimal start, BigDecimal end) {
+            BigDecimal minimum = start.max(BigDecimal.valueOf(Long.MIN_VALUE));
+            BigDecimal maximum = end.subtract(BigDecimal.ONE).min(BigDecimal.valueOf(Long.MAX_VALUE));
+            return minimum.compareTo(maximum) > 0
+                    ? new Range(key, from, to, 1, 0)
+                    : new Range(key, from, to, minimum.longValue(), maximum.longValue());
         }
     }
 
@@ -35,7 +39,12 @@ final class RangeAggregation extends BucketAggregation {
             JsonObjectReader range = new JsonObjectReader(json, "ranges", "x_content_parse_exception");
             double from = input.parseBound(range, "from", Double.NEGATIVE_INFINITY, type.equals("date_range"));
             double to = input.parseBound(range, "to", Double.POSITIVE_INFINITY, type.equals("date_range"));
-            ranges.add(new Range(range.getString("key", formatBound(from) + "-" + formatBound(to)), from, to));
+            ranges.add(Range.createRange(
+                    range.getString("key", formatBound(from) + "-" + formatBound(to)),
+                    from,
+                    to,
+                    input.encodeBound(range.findNode("from"), from),
+                    input.encodeBound(range.findNode("to"), to)));
             range.rejectUnreadKeys();
         }
         if (ranges.isEmpty() || ranges.size() > MAX_RANGE_COUNT) {
@@ -59,9 +68,7 @@ final class RangeAggregation extends BucketAggregation {
         // Of several ranges with one key, a keyed result retains the last.
         Range range = ranges.get(
                 keyed ? ranges.stream().map(Range::key).toList().lastIndexOf(bucket.name()) : bucket.index());
-        return new ValueFilter(input)
-                .addRange(input.encodeBound(range.from()), range.encodeMaximum(input))
-                .createQuery();
+        return new ValueFilter(input).addRange(range.minimum(), range.maximum()).createQuery();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.tidemark.index.search.aggregation;
 import dev.tidemark.index.search.cache.CachedSegment;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -28,11 +29,13 @@ final class RangeKeys implements BucketAggregation.KeySource {
 
     private final long[] indexes = new long[RowBlock.CAPACITY];
 
-    /** {@code ranges} are sorted by their starts. */
     RangeKeys(NumericValues input, List<RangeAggregation.Range> ranges) {
         this.input = input;
         rangeKeys = IntStream.range(0, ranges.size())
-                .filter(key -> canContainValue(input, ranges.get(key)))
+                .filter(key -> ranges.get(key).minimum() <= ranges.get(key).maximum())
+                .boxed()
+                .sorted(Comparator.comparingLong(key -> ranges.get(key).minimum()))
+                .mapToInt(Integer::intValue)
                 .toArray();
         minima = new long[rangeKeys.length];
         maxima = new long[rangeKeys.length];
@@ -40,22 +43,17 @@ final class RangeKeys implements BucketAggregation.KeySource {
         boolean overlaps = false;
         for (int i = 0; i < rangeKeys.length; i++) {
             RangeAggregation.Range range = ranges.get(rangeKeys[i]);
-            minima[i] = input.encodeBound(range.from());
-            maxima[i] = range.encodeMaximum(input);
+            minima[i] = range.minimum();
+            maxima[i] = range.maximum();
             cumulativeMaxima[i] = i == 0 ? maxima[i] : Math.max(maxima[i], cumulativeMaxima[i - 1]);
             overlaps |= i > 0 && minima[i] <= cumulativeMaxima[i - 1];
         }
         disjoint = !overlaps;
         partition = rangeKeys.length == ranges.size()
-                && Double.isInfinite(ranges.getFirst().from())
-                && Double.isInfinite(ranges.getLast().to())
+                && minima[0] == Long.MIN_VALUE
+                && maxima[maxima.length - 1] == Long.MAX_VALUE
                 && disjoint
-                && IntStream.range(1, minima.length).allMatch(i -> minima[i] == maxima[i - 1] + 1);
-    }
-
-    private static boolean canContainValue(NumericValues input, RangeAggregation.Range range) {
-        boolean containsHighestLong = !input.type().isFloatingPoint() && range.from() <= 0x1p63 && range.to() > 0x1p63;
-        return containsHighestLong || input.encodeBound(range.from()) < input.encodeBound(range.to());
+                && IntStream.range(1, minima.length).allMatch(i -> rangeKeys[i] == i && minima[i] == maxima[i - 1] + 1);
     }
 
     @Override

@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class TermsAggregation extends BucketAggregation {
     private static final int MAX_REGEX_LENGTH = 1000;
+    private static final int MAX_REGEX_GROUP_COUNT = 128;
 
     /** Standard deviations by which a bucket of the result may fall below its expected count on one node. */
     private static final int COUNT_MARGIN = 4;
@@ -74,7 +75,8 @@ final class TermsAggregation extends BucketAggregation {
 
     private Predicate<Object> parseKeyFilter(JsonObjectReader parameters, String key, boolean defaultResult) {
         JsonNode filter = parameters.findNode(key);
-        if (filter == null) {
+        // As in OpenSearch, an empty list of numbers is no filter.
+        if (filter == null || (numericInput != null && filter.isArray() && filter.isEmpty())) {
             return _ -> defaultResult;
         }
         if (filter.isArray()) {
@@ -89,6 +91,11 @@ final class TermsAggregation extends BucketAggregation {
         if (numericInput != null || regex.length() > MAX_REGEX_LENGTH) {
             throw new IllegalArgumentException("a regular expression in [" + key
                     + "] needs a keyword field and at most " + MAX_REGEX_LENGTH + " characters");
+        }
+        // Lucene's parser recurses  for each level of parentheses.
+        if (regex.chars().filter(character -> character == '(').count() > MAX_REGEX_GROUP_COUNT) {
+            throw new IllegalArgumentException("the regular expression in [" + key + "] has more than "
+                    + MAX_REGEX_GROUP_COUNT + " opening parentheses");
         }
         try {
             RegExp expression = new RegExp(regex);

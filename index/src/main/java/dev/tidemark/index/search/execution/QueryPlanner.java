@@ -88,12 +88,7 @@ public final class QueryPlanner {
             case ShardDependentQuery _ -> compileCrossFieldWord(query, scoring);
             case FunctionScoreQuery function -> compileFunctions(function, scoring);
             case SynonymQuery synonyms when hasNoBoosts(synonyms) -> compileSynonyms(synonyms, scoring);
-            // An exact phrase occurs no more often than each of its terms.
-            case PhraseQuery phrase ->
-                createLucenePlan(
-                        query,
-                        compileTerms(List.of(phrase.getTerms()), phrase.getSlop() == 0 ? scoring : Scoring.NONE),
-                        scoring);
+            case PhraseQuery phrase -> compilePhrase(phrase, scoring);
             case MultiPhraseQuery phrase -> {
                 List<Plan> positions = new ArrayList<>();
                 for (Term[] terms : phrase.getTermArrays()) {
@@ -126,7 +121,7 @@ public final class QueryPlanner {
         CrossFieldTerms word = Objects.requireNonNull(ShardDependentQuery.findCrossFieldTerms(query));
         return scoring.needed()
                 ? compileQuery(word.expandQuery(searcher), scoring)
-                : createDisjunction(compileTerms(word.terms(), scoring), 1, false);
+                : createDisjunction(compileTerms(word.terms()), 1, false);
     }
 
     private List<Plan> compileQueries(Collection<Query> queries, Scoring scoring) throws IOException {
@@ -137,20 +132,30 @@ public final class QueryPlanner {
         return plans;
     }
 
-    /** If {@code terms} are scored, each has the sum of all their weights. */
-    private List<Plan> compileTerms(List<Term> terms, Scoring scoring) throws IOException {
-        IOSupplier<Float> weight = () -> {
-            double idfSum = 0;
-            for (Term term : terms) {
-                idfSum += searcher.computeIdf(term);
-            }
-            return scoring.boost() * (float) idfSum;
-        };
+    private List<Plan> compileTerms(List<Term> terms) throws IOException {
         List<Plan> plans = new ArrayList<>(terms.size());
         for (Term term : terms) {
-            plans.add(scoring.needed() ? createScoredTerm(term, weight) : new TermPlan(searcher.findTerm(term), null));
+            plans.add(new TermPlan(searcher.findTerm(term), null));
         }
         return plans;
+    }
+
+    /**
+     * An exact phrase occurs at most once for each occurrence of its first term. The other terms do not bound its score,
+     * because an analyzer can emit the first one twice at a position.
+     */
+    private Plan compilePhrase(PhraseQuery phrase, Scoring scoring) throws IOException {
+        List<Plan> terms = compileTerms(List.of(phrase.getTerms()));
+        if (scoring.needed() && phrase.getSlop() == 0 && !terms.isEmpty()) {
+            terms.set(0, createScoredTerm(phrase.getTerms()[0], () -> {
+                double idfSum = 0;
+                for (Term term : phrase.getTerms()) {
+                    idfSum += searcher.computeIdf(term);
+                }
+                return scoring.boost() * (float) idfSum;
+            }));
+        }
+        return createLucenePlan(phrase, terms, scoring);
     }
 
     private TermPlan createScoredTerm(Term term, IOSupplier<Float> weight) throws IOException {
@@ -169,7 +174,7 @@ public final class QueryPlanner {
 
     private Plan compileSynonyms(SynonymQuery query, Scoring scoring) throws IOException {
         if (!scoring.needed()) {
-            return createDisjunction(compileTerms(query.getTerms(), Scoring.NONE), 1, false);
+            return createDisjunction(compileTerms(query.getTerms()), 1, false);
         }
         float lowestIdf = Float.MAX_VALUE;
         for (Term term : query.getTerms()) {

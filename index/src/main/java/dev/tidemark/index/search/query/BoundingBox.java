@@ -22,7 +22,7 @@ record BoundingBox(double top, double left, double bottom, double right) {
             for (String horizontal : List.of("left", "right")) {
                 JsonNode corner = reader.findNode(vertical + "_" + horizontal);
                 if (corner != null) {
-                    GeoPoint point = GeoPoint.parsePoint(corner);
+                    GeoPoint point = GeoPoint.parseCorner(corner, vertical.equals("top"), horizontal.equals("right"));
                     edges.put(vertical, point.latitude());
                     edges.put(horizontal, point.longitude());
                 }

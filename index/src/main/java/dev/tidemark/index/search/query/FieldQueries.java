@@ -197,13 +197,19 @@ final class FieldQueries {
             String inclusiveKey,
             String exclusiveAlias,
             String inclusiveAlias) {
+        List<String> keys = parameters.listUnreadKeys();
         Bound bound = new Bound(parameters.findString(key), parameters.getBoolean(inclusiveKey, true));
         for (String alias : List.of(exclusiveAlias, inclusiveAlias)) {
             String value = parameters.findString(alias);
             if (value != null && bound.value() != null) {
                 throw parameters.createError("has [" + alias + "] and another bound on the same side");
             }
-            bound = value == null ? bound : new Bound(value, alias.equals(inclusiveAlias));
+            // As in OpenSearch, the later key wins.
+            boolean overridden =
+                    keys.indexOf(inclusiveKey) > keys.indexOf(alias) && parameters.findNode(inclusiveKey) != null;
+            bound = value == null
+                    ? bound
+                    : new Bound(value, overridden ? bound.inclusive() : alias.equals(inclusiveAlias));
         }
         return bound;
     }
@@ -254,6 +260,9 @@ final class FieldQueries {
 
     /** Returns the highest encoded value at or below {@code value} for {@code lte} and {@code gt}, else the lowest at or above. */
     private static long encodeBound(NumericMapping field, String value, boolean highest, DateMath dateMath) {
+        if (field.getType().isFloatingPoint() && value.endsWith("Infinity")) {
+            return field.getType().encodeDouble(Double.parseDouble(value));
+        }
         return switch (field.getType()) {
             case DATE -> dateMath.evaluateMillis(value, highest);
             case BOOLEAN -> field.parseValue(value);

@@ -26,6 +26,7 @@ import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 
 /** Compiles the query DSL. Invalid input causes an {@link ApiException} of status 400. */
 public final class QueryParser {
@@ -89,7 +90,8 @@ public final class QueryParser {
                 finishQuery(new ConstantScoreQuery(parseClause(body.getNode("filter"), depth + 1)), body);
             case "ids" -> finishQuery(createIdsQuery(listTerms(body, "values")), body);
             case "exists" -> finishQuery(createExistsQuery(body.getString("field")), body);
-            case "terms" -> finishQuery(parseTerms(body), body);
+
+            case "terms" -> parseTerms(body);
             case "geo_distance" -> finishQuery(parseGeoDistance(body), body);
             case "multi_match" -> finishQuery(new TextQueries(schema, fieldQueries, body).parseMultiMatch(), body);
             case "function_score" -> finishQuery(createFunctionParser(depth).parseFunctionScore(body), body);
@@ -142,11 +144,26 @@ public final class QueryParser {
     }
 
     private Query parseMatch(String type, JsonObjectReader body, MatchOptions.Mode mode) {
+        if (body.listUnreadKeys().contains(StoredDocuments.ID_FIELD)
+                && (mode == MatchOptions.Mode.WORDS || mode == MatchOptions.Mode.PHRASE)) {
+            return parseFieldQuery(type, body, "query", (_, parameters) -> parseIdMatch(parameters, mode));
+        }
         return parseFieldQuery(
                 type,
                 body,
                 "query",
                 (name, parameters) -> new TextQueries(schema, fieldQueries, parameters).parseMatch(name, mode));
+    }
+
+    /** An id is one unanalyzed term, so the parameters that combine words are only validated. */
+    private Query parseIdMatch(JsonObjectReader parameters, MatchOptions.Mode mode) {
+        TextQueries match = new TextQueries(schema, fieldQueries, parameters);
+        match.readMatchParameters(mode);
+        parameters.getChoice("zero_terms_query", "none", "all");
+        if (match.options.analyzer != null || match.options.fuzziness != null) {
+            throw parameters.createError("supports neither [analyzer] nor [fuzziness] for [_id]");
+        }
+        return createIdsQuery(List.of(parameters.getString("query")));
     }
 
     private Query parseFuzzy(String name, JsonObjectReader parameters) {
@@ -240,17 +257,20 @@ public final class QueryParser {
     }
 
     private Query parseTerms(JsonObjectReader body) {
-        body.findNode("boost");
+        // An array is not the parameter boost, but the values of a field with that name.
+        boolean namesBoostField = body.findNode("boost") instanceof ArrayNode;
         boolean normalized = body.getBoolean(JsonQueries.NORMALIZED_KEY, false);
-        String name = body.getOnlyUnreadKey("field");
+        String name = namesBoostField ? "boost" : body.getOnlyUnreadKey("field");
         if (!body.getNode(name).isArray()) {
             throw body.createError("needs an array of values for [" + name + "]; terms lookup is not supported");
         }
         List<String> values = listTerms(body, name);
-        return name.equals(StoredDocuments.ID_FIELD)
+        body.rejectUnreadKeys();
+        Query query = name.equals(StoredDocuments.ID_FIELD)
                 ? createIdsQuery(values)
                 : createValueQuery(
                         name, values, normalized ? fieldQueries::createKeyQuery : fieldQueries::createTermsQuery);
+        return namesBoostField ? query : finishQuery(query, body);
     }
 
     private List<String> listTerms(JsonObjectReader body, String key) {

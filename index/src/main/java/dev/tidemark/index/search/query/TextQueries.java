@@ -37,6 +37,12 @@ final class TextQueries {
     }
 
     Query parseMatch(String fieldName, Mode mode) {
+        readMatchParameters(mode);
+        FieldMapping field = schema.resolveField(fieldName);
+        return parseText(field == null ? Map.of() : Map.of(field, 1f));
+    }
+
+    void readMatchParameters(Mode mode) {
         options.mode = mode;
         if (mode != Mode.PHRASE) {
             readMaxExpansions();
@@ -46,8 +52,6 @@ final class TextQueries {
         } else {
             options.slop = parameters.getInt("slop", 0, 0, Integer.MAX_VALUE);
         }
-        FieldMapping field = schema.resolveField(fieldName);
-        return parseText(field == null ? Map.of() : Map.of(field, 1f));
     }
 
     Query parseMultiMatch() {
