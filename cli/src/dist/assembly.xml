@@ -39,8 +39,15 @@
       </excludes>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>target/tidemark-cli.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
+      <useProjectArtifact>false</useProjectArtifact>
       <outputDirectory>lib</outputDirectory>
     </dependencySet>
   </dependencySets>

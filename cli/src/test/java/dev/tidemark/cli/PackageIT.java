@@ -3,12 +3,14 @@ package dev.tidemark.cli;
 import static dev.tidemark.cli.TestCluster.waitFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.tools.OptionalCommand;
 import dev.tidemark.tools.client.Credentials;
 import dev.tidemark.tools.client.RestClient;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,11 @@ class PackageIT {
     void unpackTarball() throws Exception {
         Path tarball = Path.of(System.getProperty("tidemark.tarball")).toAbsolutePath();
         runCommand(0, "tar", "-xzf", tarball.toString(), "--strip-components=1");
+        // An upgrade unpacks over the previous release. A command that loads this jar's provider fails.
+        try (var jar = new ZipOutputStream(Files.newOutputStream(directory.resolve("lib/tidemark-tools-0.0.1.jar")))) {
+            jar.putNextEntry(new ZipEntry("META-INF/services/" + OptionalCommand.class.getName()));
+            jar.write("dev.tidemark.RemovedCommand".getBytes(StandardCharsets.UTF_8));
+        }
     }
 
     @AfterEach
