@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -80,6 +81,12 @@ final class RestoreCommand implements Callable<Integer> {
     private static void restoreNode(Backup backup, Target target, PrintWriter output) throws IOException {
         ClusterConfig config = ClusterConfig.readFile(target.configFile, KnownSettings.REGISTRY::validateValue);
         NodeSpec node = config.topology().getNode(target.nodeName);
+        Path nodeDirectory = target.dataDirectory.resolve(node.name());
+        if (Files.isDirectory(nodeDirectory)
+                && Stream.of(Role.values()).noneMatch(role -> role.toString().equals(node.name()))) {
+            throw new IllegalArgumentException("--data-dir must be that of the command 'node', but "
+                    + target.dataDirectory + " has a directory with the node's name; pass " + nodeDirectory);
+        }
         Path directory = target.dataDirectory.toAbsolutePath().resolve(Role.LOG.toString());
         Path partial = directory.resolveSibling(Role.LOG + ".partial");
         try (var _ =

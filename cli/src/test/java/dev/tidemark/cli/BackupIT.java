@@ -89,6 +89,15 @@ class BackupIT {
         assertThat(restoreNode(1, backup, logNodes.getFirst(), "--replace")).contains("in use by another process");
         logNodes.forEach(processes::killNode);
         assertThat(restoreNode(1, backup, logNodes.getFirst())).contains("already exists", "--replace");
+        Path parentDirectory = getLogDirectory(logNodes.getFirst()).getParent().getParent();
+        assertThat(runCommand(
+                        1,
+                        "restore",
+                        "--from=" + backup,
+                        "--config=" + backup.resolveSibling("cluster.yaml"),
+                        "--name=" + logNodes.getFirst(),
+                        "--data-dir=" + parentDirectory))
+                .contains("has a directory with the node's name");
         restoreNode(0, backup, logNodes.get(0), "--replace");
         restoreNode(0, backup, logNodes.get(1), "--replace");
         IOUtils.rm(getLogDirectory(logNodes.get(2)));

@@ -97,7 +97,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
         receipts.addEntry(entry);
         timeline.addBatch(context.loop().getNanoTime(), batch.lastSeqNo(), entry.cost());
         if (batch.hasCatalog()) {
-            context.membership().observeCatalog(catalog);
+            context.membership().observeHomeCatalog(catalog);
         }
         channel.appendBatch(batch).join();
         applied = new AppliedState(
@@ -219,7 +219,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     /** Moves the channel up to the store's state; it fetches the skipped records from another log node. */
     private AppliedState adoptStoreState() {
         AppliedState state = store.getState();
-        context.membership().observeCatalog(state.catalog());
+        context.membership().observeHomeCatalog(state.catalog());
         // A catalog record shares its batch with a tick, so the catalog at the last tick is the current one.
         channel.resetLog(new Checkpoint(state.tick(), state.catalog()), state.seqNo());
         receipts.restartAfter(state.seqNo());

@@ -50,6 +50,30 @@ class TopologyGossipTest {
     }
 
     @Test
+    void keepsTheTopologyOfARestoredLogRole() {
+        Membership restored = startNode("a", CONFIGURED, disk);
+        restored.observeCatalog(createCatalog(9, 1, CURRENT));
+        restored.observeHomeCatalog(createCatalog(1000, 2, CONFIGURED));
+        restored.observeCatalog(createCatalog(9, 1, CURRENT));
+
+        assertThat(restored.getTopology()).isEqualTo(CONFIGURED);
+    }
+
+    @Test
+    void learnsOnlyTheLogNodesOfARestoredHome() {
+        NodeSpec logNode = new NodeSpec("b", "us", List.of(Role.LOG, Role.RELAY), "localhost", 1, 2, 0, Map.of());
+        Topology restored = new Topology("us", List.of(CURRENT.getNode("a"), logNode));
+        Membership outdated = new Membership(CURRENT, "a");
+        outdated.observeCatalog(createCatalog(9, 1, CURRENT));
+        outdated.offerSnapshot(new Membership.Snapshot(1000, History.EMPTY.appendEpoch(2, 1), restored));
+        outdated.observeCatalog(createCatalog(9, 1, CURRENT));
+
+        assertThat(outdated.getTopology().nodes()).map(NodeSpec::name).containsExactly("a", "c", "b");
+        assertThat(outdated.getTopology().getNode("b").roles()).containsExactly(Role.LOG);
+        assertThat(outdated.getSnapshot().topology()).isEqualTo(CURRENT);
+    }
+
+    @Test
     void refusesToStartAtAnotherAddressThanTheStoredOne() {
         startNode("a", CONFIGURED, disk).observeCatalog(createCatalog(9, 1, CONFIGURED));
         simulation.runFor(Duration.ofSeconds(3));

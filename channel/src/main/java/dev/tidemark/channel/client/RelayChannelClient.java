@@ -87,7 +87,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     }
 
     private void updateSubscriptions() {
-        liveRelays = subscriber.listLiveSources(listRelays(), Role.RELAY);
+        liveRelays = omitDivergedLeaves(subscriber.listLiveSources(listRelays(), Role.RELAY));
         List<String> wanRelays = liveRelays.stream()
                 .filter(relay -> relay.status().upstream().pullsWanCopy())
                 .map(relay -> relay.address().node())
@@ -99,6 +99,24 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
 
     private List<String> listRelays() {
         return context.getTopology().listNodes(context.node().region(), Role.RELAY);
+    }
+
+    /**
+     * The voting relays define the region's history. A leaf that has outlived their disks can hold another one, which
+     * agrees with every subscription that is before the position at which the two part.
+     */
+    private List<Source> omitDivergedLeaves(List<Source> relays) {
+        List<String> voterNames =
+                context.getTopology().listVotingRelays(context.node().region());
+        List<Source> voters = relays.stream()
+                .filter(relay -> voterNames.contains(relay.address().node()))
+                .toList();
+        return relays.stream()
+                .filter(relay -> voterNames.contains(relay.address().node())
+                        || voters.stream()
+                                .noneMatch(voter -> voter.conflictsWith(
+                                        relay.status().history(), relay.status().getHeadSeqNo())))
+                .toList();
     }
 
     private final class ShardSubscription implements Subscription, InboundStream.Sink {

@@ -162,7 +162,8 @@ public final class ReadPointService implements RelayObserver {
                 ? register.hasReachedFloor()
                 : register.getSyncedTick().seqNo() >= register.getFirstHomeSeqNo()
                         && register.getVotingSet().version()
-                                >= context.getTopology().getVotingSet(region).version();
+                                >= context.getTopology().getVotingSet(region).version()
+                        && !linkStatus.get().historyMismatch();
     }
 
     private void registerHandlers() {

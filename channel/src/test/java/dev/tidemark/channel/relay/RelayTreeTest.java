@@ -382,6 +382,24 @@ class RelayTreeTest {
     }
 
     @Test
+    void shardIgnoresLeafRelaysThatHaveAnotherHistoryThanTheVoters() {
+        SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 6, "eu").startNodes();
+        channel.subscribeShard("eu", 0, 2);
+        channel.runWrites(Duration.ofSeconds(5));
+        EU_RELAYS.forEach(channel::killNode);
+        EU_RELAYS.forEach(channel::wipeDisk);
+        channel.replaceHistory(new TestHistory(channel.topology, 99, (1L << 31) - 500));
+        EU_RELAYS.forEach(channel::startNode);
+        channel.runWrites(SECOND);
+        channel.waitUntil(() -> EU_RELAYS.stream().allMatch(channel::isCurrent), Duration.ofSeconds(5));
+        channel.runWrites(SECOND);
+
+        CheckedShard shard = channel.subscribeShard("eu", 1, 2);
+        channel.waitUntil(shard::isCurrent, Duration.ofSeconds(15));
+        assertThat(channel.getLink("eu-4").historyMismatch()).isTrue();
+    }
+
+    @Test
     void passesAGapAtAReseedAndDetectsTheNextMismatch() {
         SimulatedChannel channel = new SimulatedChannel(8, Map.of(), 3, "eu").startNodes();
         channel.runWrites(SECOND);

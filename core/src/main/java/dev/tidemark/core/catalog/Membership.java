@@ -11,6 +11,10 @@ public final class Membership {
 
     private final Predicate<Topology> acceptable;
     private volatile Snapshot snapshot;
+    /** That of {@code snapshot}, with the log nodes of a restored home if one is known. */
+    private volatile Topology topology;
+
+    private boolean hasHomeCatalog;
     private Consumer<Catalog> catalogListener = _ -> {};
     private long observedSeqNo;
 
@@ -29,10 +33,11 @@ public final class Membership {
     private Membership(Topology configuredTopology, Predicate<Topology> acceptable) {
         this.acceptable = acceptable;
         snapshot = new Snapshot(0, History.EMPTY, configuredTopology);
+        topology = configuredTopology;
     }
 
     public Topology getTopology() {
-        return snapshot.topology();
+        return topology;
     }
 
     public Snapshot getSnapshot() {
@@ -44,23 +49,50 @@ public final class Membership {
         catalogListener = listener;
     }
 
-    /** Takes a catalog that a local role uses. One of another history, as after a restore, replaces a newer snapshot. */
+    /**
+     * Takes a catalog that a local role uses. One of another history, as after a restore, replaces a newer snapshot, except
+     * on a log node: its other roles may still serve the history that home has lost.
+     */
     public synchronized void observeCatalog(Catalog catalog) {
+        acceptCatalog(catalog, !hasHomeCatalog);
+    }
+
+    /** Takes a catalog of the local log role, whose history is then that of the topology. */
+    public synchronized void observeHomeCatalog(Catalog catalog) {
+        hasHomeCatalog = catalog.seqNo() > 0;
+        acceptCatalog(catalog, true);
+    }
+
+    private void acceptCatalog(Catalog catalog, boolean replacesOtherHistory) {
         Snapshot observed = new Snapshot(catalog.seqNo(), catalog.history(), catalog.topology());
         if (observed.seqNo() > observedSeqNo || conflictsWith(observed)) {
             observedSeqNo = observed.seqNo();
             catalogListener.accept(catalog);
         }
-        if ((observed.seqNo() > snapshot.seqNo() || conflictsWith(observed)) && acceptable.test(observed.topology())) {
-            snapshot = observed;
+        if ((conflictsWith(observed) ? replacesOtherHistory : observed.seqNo() > snapshot.seqNo())
+                && acceptable.test(observed.topology())) {
+            replaceSnapshot(observed);
         }
     }
 
-    /** Takes a snapshot from the disk or from another node, if it is a newer one of the same history. */
+    /**
+     * Takes a snapshot from the disk or from another node, if it is a newer one of the same history. Of another history it
+     * takes only the log nodes, because a region must reach the leader of a restored home to report the mismatch.
+     */
     public synchronized void offerSnapshot(Snapshot offered) {
-        if (offered.seqNo() > snapshot.seqNo() && !conflictsWith(offered) && acceptable.test(offered.topology())) {
-            snapshot = offered;
+        if (offered.seqNo() <= snapshot.seqNo() || !acceptable.test(offered.topology())) {
+            return;
         }
+        if (!conflictsWith(offered)) {
+            replaceSnapshot(offered);
+        } else if (!hasHomeCatalog) {
+            topology = topology.addLogNodes(offered.topology());
+        }
+    }
+
+    private void replaceSnapshot(Snapshot replacement) {
+        snapshot = replacement;
+        topology = replacement.topology();
     }
 
     private boolean conflictsWith(Snapshot other) {

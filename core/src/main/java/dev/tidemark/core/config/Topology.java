@@ -3,6 +3,8 @@ package dev.tidemark.core.config;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The regions and nodes of a cluster. The configuration file seeds it; afterwards the catalog holds it.
@@ -56,6 +58,32 @@ public record Topology(
 
     public List<String> listLogNodes() {
         return listNodes(homeRegion, Role.LOG);
+    }
+
+    /** Returns this topology with the log nodes of {@code other} that it lacks or has drained, in that role only. */
+    public Topology addLogNodes(Topology other) {
+        List<String> addedNames = other.listLogNodes().stream()
+                .filter(name -> findNode(name).isEmpty() || getState(name) == NodeState.DRAINED)
+                .toList();
+        Map<String, NodeState> states = new TreeMap<>(nodeStates);
+        addedNames.forEach(states::remove);
+        Stream<NodeSpec> addedNodes = addedNames.stream()
+                .map(other::getNode)
+                .map(node -> new NodeSpec(
+                        node.name(),
+                        node.region(),
+                        List.of(Role.LOG),
+                        node.host(),
+                        node.port(),
+                        node.raftPort(),
+                        0,
+                        node.proxyPorts()));
+        return new Topology(
+                homeRegion,
+                Stream.concat(nodes.stream().filter(node -> !addedNames.contains(node.name())), addedNodes)
+                        .toList(),
+                states,
+                votingSets);
     }
 
     /** Returns {@link VotingSet#UNKNOWN} for a region that is not in the topology. */
