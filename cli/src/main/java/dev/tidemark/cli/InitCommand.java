@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.core.Json;
 import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.ClusterConfigParser;
 import dev.tidemark.core.config.NodeSpec;
@@ -95,7 +96,16 @@ final class InitCommand implements Callable<Integer> {
             }
             ClusterConfig config = ClusterConfig.readFile(configFile, KnownSettings.REGISTRY::validateValue);
             SecurityDirectory security = SecurityDirectory.locateDirectory(configFile, config.settings());
-            issueCredentials(config, new CredentialIssuer(security, config.clusterId(), writtenFiles::add));
+            CredentialIssuer issuer = new CredentialIssuer(security, config.clusterId(), writtenFiles::add);
+            List<NodeSpec> newNodes = config.topology().nodes().stream()
+                    .filter(node -> !issuer.hasCertificate(node.name()))
+                    .toList();
+            newNodes.forEach(NodeSpec::checkRaftHost);
+            boolean issuesCertificate = renew || !addedNodes.isEmpty() || !newNodes.isEmpty();
+            if (issuesCertificate && mergeHttpNames(configFile)) {
+                writtenFiles.add(configFile);
+            }
+            issueCredentials(config, issuer);
             if (!regions.isEmpty()) {
                 config.topology().nodes().forEach(this::printNode);
             }
@@ -125,7 +135,7 @@ final class InitCommand implements Callable<Integer> {
         addedKeys.keySet().forEach(ClusterConfigParser::parseName);
         addedNodes.keySet().forEach(ClusterConfigParser::parseName);
         addedNodes.values().forEach(ClusterConfigParser::parseHost);
-        httpNames.forEach(name -> ClusterConfigParser.parseHost(name.replaceFirst("^\\*\\.", "")));
+        httpNames.forEach(ClusterConfigParser::parseHttpName);
     }
 
     private void writeConfig(Path configFile) throws IOException {
@@ -133,13 +143,37 @@ final class InitCommand implements Callable<Integer> {
         String text =
                 new ClusterConfig(id, HostList.createTopology(regions, homeRegion), new Settings(settings)).toYaml();
         try {
-            ClusterConfig.parseText("", text, KnownSettings.REGISTRY::validateValue);
+            ClusterConfig.parseText("", text, KnownSettings.REGISTRY::validateValue)
+                    .topology()
+                    .nodes()
+                    .forEach(NodeSpec::checkRaftHost);
         } catch (IllegalArgumentException e) {
             // The line number is that of a file that was never written.
             throw new IllegalArgumentException(String.valueOf(e.getMessage()).replaceFirst("^:\\d+: ", ""), e);
         }
         Files.createDirectories(directory);
         Files.writeString(configFile, text, StandardOpenOption.CREATE_NEW);
+    }
+
+    /** Gives {@code httpNames} and the file each other's names, for later certificates. Returns whether the file changed. */
+    private boolean mergeHttpNames(Path configFile) throws IOException {
+        String text = Files.readString(configFile);
+        Set<String> names = new LinkedHashSet<>(ClusterConfig.parseHttpNames(configFile.toString(), text));
+        boolean hasNewName = names.addAll(httpNames);
+        httpNames = List.copyOf(names);
+        if (hasNewName) {
+            String otherLines = text.replaceFirst("(?m)^" + ClusterConfig.HTTP_NAMES_KEY + ": \\[[^]]*].*\\R?", "");
+            String line = ClusterConfig.HTTP_NAMES_KEY + ": " + Json.MAPPER.writeValueAsString(names);
+            String newText = otherLines.stripTrailing() + "\n" + line + "\n";
+            try {
+                ClusterConfig.parseHttpNames(configFile.toString(), newText);
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException(
+                        "cannot add --http-name to " + configFile + "; edit it to have " + line, e);
+            }
+            Files.writeString(configFile, newText);
+        }
+        return hasNewName;
     }
 
     private void issueCredentials(ClusterConfig config, CredentialIssuer issuer) throws IOException {

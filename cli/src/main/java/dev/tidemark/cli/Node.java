@@ -29,6 +29,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -54,6 +55,9 @@ final class Node implements AutoCloseable {
 
     /** Starts the node's roles, each in its own subdirectory, and returns without waiting for other nodes. */
     void start(ClusterConfig config, NodeSpec spec, Path dataDirectory) throws IOException {
+        if (Files.notExists(dataDirectory.resolve(Role.LOG.toString()))) {
+            spec.checkRaftHost();
+        }
         resources.push(DataDirectory.open(dataDirectory, new DataDirectory.Owner(config.clusterId(), spec.name())));
         MeterRegistry metrics = createMeterRegistry(dataDirectory);
         MetricsService metricsService = new MetricsService();

@@ -64,6 +64,7 @@ class InitCommandTest {
             --region east=a,b,c --region eu=d      | expected at least 3 with role [relay] in region [eu], found 1
             --region east=a,b,c:9300               | --region east=a,b,c:9300: expected the host name
             --region east=a,b,c/indx               | expected one of [log, relay, index, gateway], got [indx]
+            --region east=a,b,search_3             | without an underscore; got [search_3]
             --region a,b,c                         | expected REGION=HOST
             --region east=a,b,c --set stale_afer=1 | the closest is [stale_after]
             --region east=a,b,c --add-key ../a=read | got [../a]
@@ -73,6 +74,18 @@ class InitCommandTest {
         assertThat(runInit(arguments)).isEqualTo(1);
         assertThat(output).contains(expectedMessage);
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void keepsTheHttpNamesForLaterCertificates() throws Exception {
+        assertThat(runInit(EAST + " --http-name shop.example")).isZero();
+        assertThat(runInit("--renew --http-name *.shop.example")).isZero();
+        Files.delete(directory.resolve("nodes/east-1.pem"));
+        assertThat(runInit("--add-node east-4=d.example")).isZero();
+
+        assertThat(loadCertificate("east-1").certificate().getSubjectAlternativeNames())
+                .map(name -> name.get(1).toString())
+                .contains("shop.example", "*.shop.example");
     }
 
     @Test

@@ -13,6 +13,9 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
 /** The contents of {@code cluster.yaml}, which every node of a cluster reads. */
 public record ClusterConfig(String clusterId, Topology topology, Settings settings) {
+    /** The key of the further names in the gateways' certificates. Only {@code tidemark init} reads it. */
+    public static final String HTTP_NAMES_KEY = "http_names";
+
     /**
      * Throws {@link IllegalArgumentException}, with the key and the line, if the file is invalid.
      *
@@ -24,6 +27,10 @@ public record ClusterConfig(String clusterId, Topology topology, Settings settin
 
     public static ClusterConfig parseText(String fileName, String text, BiConsumer<String, String> settingValidator) {
         return ClusterConfigParser.parseConfig(YamlValue.parseDocument(fileName, text), settingValidator);
+    }
+
+    public static List<String> parseHttpNames(String fileName, String text) {
+        return ClusterConfigParser.parseHttpNames(YamlValue.parseDocument(fileName, text));
     }
 
     public String toYaml() {
@@ -45,7 +52,9 @@ public record ClusterConfig(String clusterId, Topology topology, Settings settin
     public static List<NodeSpec> parseNodes(String source, String text) {
         YamlValue root = YamlValue.parseDocument(source, text);
         root.rejectUnknownKeys(List.of("nodes"));
-        return ClusterConfigParser.parseNodes(root.getEntry("nodes"));
+        List<NodeSpec> nodes = ClusterConfigParser.parseNodes(root.getEntry("nodes"));
+        nodes.forEach(NodeSpec::checkRaftHost);
+        return nodes;
     }
 
     /** Returns the node's entry in the file. */

@@ -18,7 +18,7 @@ public final class ClusterConfigParser {
     private ClusterConfigParser() {}
 
     static ClusterConfig parseConfig(YamlValue root, BiConsumer<String, String> settingValidator) {
-        root.rejectUnknownKeys(List.of("cluster_id", "home", "nodes", "settings"));
+        root.rejectUnknownKeys(List.of("cluster_id", "home", "nodes", "settings", ClusterConfig.HTTP_NAMES_KEY));
         String clusterId = root.getEntry("cluster_id").parseScalar(ClusterConfigParser::parseName);
         Topology topology = parseTopology(root.getEntry("home"), root.getEntry("nodes"));
         Map<String, String> settings = new TreeMap<>();
@@ -165,6 +165,18 @@ public final class ClusterConfigParser {
                     "expected the host name or IP address at which other nodes reach this one, got [" + text + "]");
         }
         return text;
+    }
+
+    /** Parses a name for the gateways' certificates, which may begin with a wildcard. */
+    public static String parseHttpName(String text) {
+        parseHost(text.replaceFirst("^\\*\\.", ""));
+        return text;
+    }
+
+    static List<String> parseHttpNames(YamlValue root) {
+        return root.findEntry(ClusterConfig.HTTP_NAMES_KEY).map(YamlValue::listItems).orElse(List.of()).stream()
+                .map(item -> item.parseScalar(ClusterConfigParser::parseHttpName))
+                .toList();
     }
 
     public static Role parseRole(String text) {

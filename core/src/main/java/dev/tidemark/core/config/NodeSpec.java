@@ -2,6 +2,7 @@ package dev.tidemark.core.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,5 +78,16 @@ public record NodeSpec(
             }
         }
         return Optional.empty();
+    }
+
+    /**
+     * Throws {@link IllegalArgumentException} for a log node that Raft cannot dial: gRPC accepts only what {@link URI}
+     * takes for a host. Only a new node is checked, so that a cluster which already has such a node still starts.
+     */
+    public void checkRaftHost() {
+        if (hasRole(Role.LOG) && !host.contains(":") && URI.create("//" + host).getHost() == null) {
+            throw new IllegalArgumentException("log node [" + name
+                    + "] needs an IP address or a valid DNS name, without an underscore; got [" + host + "]");
+        }
     }
 }
