@@ -7,6 +7,9 @@ import dev.tidemark.rig.local.LocalClusterSpec;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestResponse;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -83,6 +86,67 @@ class ApiContractIT {
         assertError(404, "GET /lifecycle/_search", "", "index_not_found_exception");
         assertError(404, "DELETE /lifecycle", "", "index_not_found_exception");
         assertError(404, "POST /lifecycle/_refresh", "", "index_not_found_exception");
+    }
+
+    @Test
+    void acceptsWhatTheClientsSend() throws IOException {
+        sendRequest(200, "PUT /clients", """
+                {"mappings": {"properties": {"day": {"type": "date"}}}}""");
+        sendRequest(201, "POST /clients/_update/1.1?doc_as_upsert=true&refresh=true", """
+                {"doc": {"a.b": 1}, "doc_as_upsert": true}""");
+        assertThat(fetchJson(200, "GET /clients/_doc/1.1?filter_path=_source.a%5C.b", ""))
+                .isNotEmpty();
+        assertError(400, "POST /clients/_mget", "{\"ids\": [1.10]}", "as a string");
+        assertError(400, "POST /clients/_count", "{\"query\": {\"ids\": {\"values\": [1.10]}}}", "as a string");
+        sendRequest(200, "POST /clients/_search", """
+                {"aggs": {"years": {"date_histogram": {
+                  "field": "day", "calendar_interval": "year", "extended_bounds": {"min": 1.7E12, "max": 1.71E12}}}}}""");
+        String deletion = "{\"size\": 1000, \"query\": {\"match_none\": {}}}";
+        sendRequest(200, "POST /clients/_delete_by_query?slices=auto", deletion);
+        assertError(400, "POST /clients/_delete_by_query?slices=xyz", deletion, "slices");
+        sendRequest(200, "POST /clients/_search/point_in_time?keep_alive=1s", "{\"keep_alive\": \"1s\"}");
+        sendRequest(200, "PUT /clients/_mapping?ignore_unavailable=false", "{\"properties\": {}}");
+
+        sendRequest(200, "POST /_aliases", """
+                {"actions": [{"remove": {"index": "*", "alias": "one"}},
+                  {"add": {"index": "clients", "aliases": ["one", "two", "three"]}}]}""");
+        sendRequest(404, "HEAD /_alias/missing,one", "");
+        assertThat(fetchJson(200, "GET /_alias/*,-t*", "")
+                        .requiredAt("/clients/aliases")
+                        .propertyNames())
+                .containsExactly("one");
+        sendRequest(200, "DELETE /clients/_alias/one,two", "");
+        sendRequest(404, "DELETE /clients/_alias/one", "");
+        assertThat(fetchJson(200, "GET /_alias/_all", "")
+                        .requiredAt("/clients/aliases")
+                        .propertyNames())
+                .containsExactly("three");
+        assertError(400, "POST /clients/_rebuild", "{\"aliases\": {}}", "/_aliases");
+        sendRequest(
+                202,
+                "POST /clients/_rebuild",
+                fetchJson(200, "GET /clients", "").required("clients").toString());
+        URI gateway = cluster.getProcesses()
+                .getEndpoints()
+                .getRegion(region)
+                .gateways()
+                .getFirst();
+        try (Socket socket = new Socket(gateway.getHost(), gateway.getPort())) {
+            String pipeline = """
+                    PUT /clients/_doc/2 HTTP/1.1
+                    Content-Type: application/json
+                    Content-Length: 2
+
+                    {}POST /clients/_refresh HTTP/1.1
+
+                    GET /clients/_doc/2 HTTP/1.1
+                    Connection: close
+
+                    """;
+            socket.getOutputStream().write(pipeline.replace("\n", "\r\n").getBytes(StandardCharsets.UTF_8));
+            assertThat(socket.getInputStream().readAllBytes()).asString().contains("\"found\":true");
+        }
+        sendRequest(200, "DELETE /clients", "");
     }
 
     @Test

@@ -115,6 +115,14 @@ public final class JsonObjectReader {
         return strings;
     }
 
+    /** Refuses ids at {@code key} that were parsed as floating-point numbers, which turns {@code 1.10} into {@code 1.1}. */
+    public void rejectFractionalIds(String key) {
+        if (listNodes(key).stream().anyMatch(JsonNode::isFloatingPointNumber)) {
+            throw createError(
+                    "parameter [" + key + "] has a number with a fraction or an exponent; send such an id as a string");
+        }
+    }
+
     /** Returns the properties of the object at {@code key}, or nothing if it is absent. */
     public Set<Map.Entry<String, JsonNode>> listProperties(String key) {
         JsonNode value = findNode(key);

@@ -14,7 +14,10 @@ import dev.tidemark.home.api.UpdateAliasesRequest;
 import dev.tidemark.home.api.UpdateAliasesRequest.Action;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,8 +48,9 @@ final class AliasRoutes {
                     .withBody());
             routes.add(createChangeRoute(
                     "DELETE " + path,
-                    request -> List.of(new Action(
-                            false, request.getPathVariable("{index}"), request.getPathVariable("{alias}")))));
+                    request -> Stream.of(request.getPathVariable("{alias}").split(",", -1))
+                            .map(alias -> new Action(false, request.getPathVariable("{index}"), alias))
+                            .toList()));
         }
         for (String path :
                 List.of("/_alias", "/_aliases", "/_alias/{alias}", "/{index}/_alias", "/{index}/_alias/{alias}")) {
@@ -97,22 +101,36 @@ final class AliasRoutes {
 
     private static RestResponse describeAliases(
             RestRequest request, String region, List<IndexMetadata> selectedIndexes) {
-        String pattern = request.findPathVariable("{alias}");
+        String expression = request.findPathVariable("{alias}");
+        List<String> patterns =
+                expression == null || expression.equals("_all") ? List.of("*") : List.of(expression.split(",", -1));
+        Set<String> missingNames = patterns.stream()
+                .filter(pattern -> !pattern.contains("*") && !pattern.startsWith("-") && isSelected(patterns, pattern))
+                .collect(Collectors.toCollection(TreeSet::new));
         ObjectNode body = Json.MAPPER.createObjectNode();
         for (IndexMetadata index : selectedIndexes) {
             List<String> aliases = index.aliases().stream()
-                    .filter(alias -> pattern == null
-                            || Stream.of(pattern.split(",", -1))
-                                    .anyMatch(part -> Wildcards.matchesWildcard(part, alias)))
+                    .filter(alias -> isSelected(patterns, alias))
                     .toList();
-            if (pattern == null || !aliases.isEmpty()) {
+            aliases.forEach(missingNames::remove);
+            if (expression == null || !aliases.isEmpty()) {
                 aliases.forEach(body.putObject(index.name()).putObject("aliases")::putObject);
             }
         }
-        return body.isEmpty() && pattern != null && !pattern.contains("*")
-                ? RestResponse.ofJson(
-                        404,
-                        body.put("error", "alias [" + pattern + "] missing").put("status", 404))
-                : RestResponse.ofJson(200, body);
+        if (missingNames.isEmpty()) {
+            return RestResponse.ofJson(200, body);
+        }
+        String error =
+                (missingNames.size() == 1 ? "alias [" : "aliases [") + String.join(",", missingNames) + "] missing";
+        return RestResponse.ofJson(404, body.put("error", error).put("status", 404));
+    }
+
+    /** The last matching pattern decides. One that starts with a minus, as no alias does, excludes. */
+    private static boolean isSelected(List<String> patterns, String alias) {
+        return patterns.reversed().stream()
+                .filter(pattern -> Wildcards.matchesWildcard(pattern.substring(pattern.startsWith("-") ? 1 : 0), alias))
+                .findFirst()
+                .filter(pattern -> !pattern.startsWith("-"))
+                .isPresent();
     }
 }

@@ -89,17 +89,18 @@ public final class IndexRoutes {
                 createDescribeRoute("GET /_all", "aliases", "mappings", "settings"),
                 createRoute("PUT /{index}/_settings", Access.ADMIN, Set.of(), this::updateSettings)
                         .withBody(),
-                Route.of(
+                createRoute(
                                 "PUT|POST /{index}/_mapping",
                                 Access.ADMIN,
-                                IGNORED_PARAMETERS,
+                                Set.of(),
                                 new MappingUpdate(home, waiter, settings.get(CoreSettings.MAX_NESTING_DEPTH), workers)
                                         ::addMappings)
                         .withBody()));
         for (String prefix : List.of("/{index}/", "/_all/", "/")) {
             routes.add(createDescribeRoute("GET " + prefix + "_mapping", "mappings"));
             routes.add(createDescribeRoute("GET " + prefix + "_settings", "settings"));
-            routes.add(createRoute("POST|GET " + prefix + "_refresh", Access.READ, Set.of(), this::refreshIndexes));
+            routes.add(createRoute("POST|GET " + prefix + "_refresh", Access.READ, Set.of(), this::refreshIndexes)
+                    .withExclusiveExecution());
         }
         // A request may define analysis components, which only an administrator may make a node run.
         routes.add(createCatalogRoute(

@@ -137,11 +137,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void advanceExchanges(ChannelHandlerContext context) {
         for (HttpExchange exchange : exchanges) {
-            boolean read = exchange.getAccess() == Access.READ;
-            if (read || exchange.equals(exchanges.peek())) {
+            if (!exchange.isExclusive() || exchange.equals(exchanges.peek())) {
                 exchange.maybeStartHandler();
             }
-            if (!read) {
+            if (exchange.isExclusive()) {
                 break;
             }
         }

@@ -55,6 +55,7 @@ final class HttpExchange {
     private @Nullable Admission admission;
     private Access access = Access.READ;
     private long receivedBytes;
+    private boolean exclusive;
     private boolean received;
     private boolean authenticated;
 
@@ -82,6 +83,7 @@ final class HttpExchange {
             return;
         }
         access = route.access();
+        exclusive = route.exclusive();
         AccessControl.checkRole(role, route);
         RouteTable.checkParameters(route, target);
         long contentLength = HttpUtil.isTransferEncodingChunked(head) ? -1 : HttpUtil.getContentLength(head, 0L);
@@ -103,6 +105,10 @@ final class HttpExchange {
 
     Access getAccess() {
         return access;
+    }
+
+    boolean isExclusive() {
+        return exclusive;
     }
 
     long getStartNanos() {

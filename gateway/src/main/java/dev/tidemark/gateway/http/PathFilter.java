@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.filter.TokenFilter;
 
@@ -38,7 +39,9 @@ final class PathFilter extends TokenFilter {
             Set<List<String>> patterns = new LinkedHashSet<>();
             for (String pattern : filterPath.split("\\s*,\\s*", -1)) {
                 if (!pattern.isEmpty() && pattern.startsWith("-") != inclusive) {
-                    patterns.add(List.of(pattern.substring(inclusive ? 0 : 1).split("\\.", -1)));
+                    patterns.add(Stream.of(pattern.substring(inclusive ? 0 : 1).split("(?<!\\\\)\\.", -1))
+                            .map(segment -> segment.replace("\\.", "."))
+                            .toList());
                 }
             }
             if (!patterns.isEmpty()) {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
  * One endpoint.
  *
  * @param segments literal path segments, and variables such as {@code {index}}
+ * @param exclusive whether a pipelined request waits for those before it, and those after it wait for it
  * @param parameters the query parameters that it accepts, besides those that every route accepts
  */
 public record Route(
@@ -16,6 +17,7 @@ public record Route(
         List<String> segments,
         Access access,
         boolean acceptsBody,
+        boolean exclusive,
         Set<String> parameters,
         Handler handler) {
 
@@ -39,6 +41,7 @@ public record Route(
                 RequestTarget.parse(signature.substring(space + 1)).segments(),
                 access,
                 false,
+                access != Access.READ,
                 parameters,
                 handler);
     }
@@ -54,7 +57,11 @@ public record Route(
     }
 
     public Route withBody() {
-        return new Route(methods, segments, access, true, parameters, handler);
+        return new Route(methods, segments, access, true, exclusive, parameters, handler);
+    }
+
+    public Route withExclusiveExecution() {
+        return new Route(methods, segments, access, acceptsBody, true, parameters, handler);
     }
 
     /** Index names never start with an underscore, so {@code {index}} does not match such a segment. */

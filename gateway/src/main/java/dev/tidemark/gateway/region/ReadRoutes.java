@@ -63,13 +63,17 @@ public final class ReadRoutes {
                 Route.of("GET|POST /{index}/_explain/{id}", Access.READ, Route.CHECKED_BY_HANDLER, this::explainScore)
                         .withBody());
         routes.add(Route.of(
-                "POST /{index}/_search/point_in_time",
-                Access.READ,
-                Route.CHECKED_BY_HANDLER,
-                request -> formatResponse(
-                        request,
-                        operations.openPointInTime(
-                                request.getIndexName(), selectParameters(request), protocol.parseDemand(request)))));
+                        "POST /{index}/_search/point_in_time",
+                        Access.READ,
+                        Route.CHECKED_BY_HANDLER,
+                        request -> formatResponse(
+                                request,
+                                operations.openPointInTime(
+                                        request.getIndexName(),
+                                        selectParameters(request),
+                                        protocol.parseDemand(request))))
+                // The high-level REST client repeats the parameters in a body, which OpenSearch ignores too.
+                .withBody());
         routes.add(Route.of(
                         "DELETE /_search/point_in_time",
                         Access.READ,

@@ -133,6 +133,7 @@ final class ReadRequests {
         for (JsonNode json : body.listNodes("docs")) {
             JsonObjectReader document = new JsonObjectReader(json, "docs", "parse_exception");
             String indexName = document.findString("_index");
+            document.rejectFractionalIds("_id");
             items.add(createItem(
                     indexName == null ? defaultIndex : indexName,
                     document.findString("_id"),
@@ -145,6 +146,7 @@ final class ReadRequests {
                     .forEach(document::findNode);
             document.rejectUnreadKeys();
         }
+        body.rejectFractionalIds("ids");
         body.listStrings("ids").forEach(id -> items.add(createItem(defaultIndex, id, defaultFilter)));
         body.rejectUnreadKeys();
         if (items.isEmpty()) {

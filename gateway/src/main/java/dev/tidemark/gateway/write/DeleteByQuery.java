@@ -83,8 +83,14 @@ final class DeleteByQuery {
         indexName = request.getIndexName();
         snapshot = reads.createSnapshotSearch(indexName, options.timeout().plus(KEEP_ALIVE_MARGIN));
         ObjectNode json = request.parseBodyObject();
-        for (String name :
-                List.of("conflicts", "max_docs", "wait_for_completion", "requests_per_second", "ignore_unavailable")) {
+        for (String name : List.of(
+                "conflicts",
+                "max_docs",
+                "wait_for_completion",
+                "requests_per_second",
+                "ignore_unavailable",
+                "scroll_size",
+                "slices")) {
             Optional.ofNullable(request.getParameters().get(name)).ifPresent(value -> json.put(name, value));
         }
         JsonObjectReader body = new JsonObjectReader(json, "delete_by_query", "action_request_validation_exception");
@@ -94,6 +100,12 @@ final class DeleteByQuery {
         body.getChoice("wait_for_completion", "true");
         body.getChoice("requests_per_second", "-1");
         body.getChoice("ignore_unavailable", "false");
+        // These only divide OpenSearch's work. The high-level REST client sends its batch size as [size].
+        for (String name : List.of("size", "scroll_size", "slices")) {
+            if (!name.equals("slices") || !"auto".equals(body.findString(name))) {
+                body.getInt(name, 1, 1, Integer.MAX_VALUE);
+            }
+        }
         // The high-level REST client sends it.
         body.getChoice("_source", "false");
         search.put("sort", "_seq_no")

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 
 /** The endpoints that write documents. */
 public final class WriteRoutes {
+    private static final String UPSERT_PARAMETER = "doc_as_upsert";
     private static final Set<String> REQUEST_PARAMETERS = Set.of("refresh", "timeout", "wait_for_active_shards");
     private static final Set<String> CONDITION_PARAMETERS =
             Set.of("version", "version_type", "if_seq_no", "if_primary_term", "if_max_seq_no");
@@ -80,6 +81,9 @@ public final class WriteRoutes {
     private Route createSingleRoute(String signature, WriteOperation.Type type, String... extraOptions) {
         Set<String> options = Route.addParameters(CONDITION_PARAMETERS, extraOptions);
         Set<String> parameters = Route.addParameters(options, REQUEST_PARAMETERS.toArray(String[]::new));
+        if (type == WriteOperation.Type.UPDATE) {
+            parameters = Route.addParameters(parameters, UPSERT_PARAMETER);
+        }
         Route route = Route.of(signature, WRITE, parameters, request -> executeSingleWrite(request, type, options));
         return type == WriteOperation.Type.DELETE ? route : route.withBody();
     }
@@ -93,6 +97,7 @@ public final class WriteRoutes {
                 throw ApiException.illegalArgument("parameter [" + name + "] supports only the value [false]");
             }
         });
+        checkUpsertParameter(request);
         WriteItem item = builder.buildItem(0, request.getBody().length, limits);
         ApiError error = item.error();
         if (error != null) {
@@ -103,6 +108,14 @@ public final class WriteRoutes {
                 .thenCompose(result -> awaitRefresh(request, writeOptions, List.of(item), List.of(result)))
                 .thenApply(results ->
                         WriteResponses.formatSingleResult(item, results.getFirst(), writeOptions.forcesRefresh()));
+    }
+
+    /** The high-level REST client repeats this property of an update's body in the URL. */
+    private static void checkUpsertParameter(RestRequest request) {
+        if (request.getBoolean(UPSERT_PARAMETER, false)
+                && !request.parseBodyObject().has(UPSERT_PARAMETER)) {
+            throw ApiException.illegalArgument("parameter [" + UPSERT_PARAMETER + "] must be in the request body too");
+        }
     }
 
     private CompletableFuture<RestResponse> executeBulk(RestRequest request) {

@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.home.api.UpdateAliasesRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class AliasEditor {
         Map<Long, Set<String>> aliasesByIndexId = new HashMap<>();
         Function<IndexMetadata, Set<String>> aliases =
                 index -> aliasesByIndexId.computeIfAbsent(index.id(), _ -> new TreeSet<>(index.aliases()));
+        List<String> missingAliases = new ArrayList<>();
         for (UpdateAliasesRequest.Action action : actions) {
             if (action.addition()) {
                 IndexNames.checkName(action.alias());
@@ -38,11 +40,18 @@ public final class AliasEditor {
                 Optional<IndexMetadata> index = action.indexName().equals("*")
                         ? catalog.findIndex(action.alias())
                         : Optional.of(catalog.getConcreteIndex(action.indexName()));
+                if (action.alias().contains("*") || action.alias().equals("_all")) {
+                    throw ApiException.illegalArgument(
+                            "a removal must name its alias; got the pattern [" + action.alias() + "]");
+                }
                 if (index.isEmpty() || !aliases.apply(index.get()).remove(action.alias())) {
-                    throw new ApiException(
-                            404, "aliases_not_found_exception", "aliases [" + action.alias() + "] missing");
+                    missingAliases.add(action.alias());
                 }
             }
+        }
+        // As in OpenSearch, so that one request moves an alias or creates it.
+        if (!actions.isEmpty() && missingAliases.size() == actions.size()) {
+            throw new ApiException(404, "aliases_not_found_exception", "aliases " + missingAliases + " missing");
         }
         List<IndexMetadata> indexes = catalog.indexes().stream()
                 .map(index -> index.withAliases(List.copyOf(aliases.apply(index))))

@@ -2,6 +2,9 @@ package dev.tidemark.home.catalog;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.home.api.UpdateAliasesRequest;
+import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -12,6 +15,22 @@ public final class IndexDefinitions {
     public static final int MAX_CATALOG_BYTES = 4 << 20;
 
     private IndexDefinitions() {}
+
+    /** Parses a rebuild of {@code index}, which may repeat its aliases, as the output of {@code GET /{index}} does. */
+    public static ObjectNode parseRebuildBody(byte[] bytes, IndexMetadata index) {
+        ObjectNode body = parseBody(bytes);
+        if (body.has("aliases")) {
+            List<String> aliases = UpdateAliasesRequest.extractAliases(index.name(), body).stream()
+                    .map(UpdateAliasesRequest.Action::alias)
+                    .sorted()
+                    .toList();
+            if (!aliases.equals(index.aliases())) {
+                throw ApiException.illegalArgument("a rebuild keeps the [aliases] " + index.aliases() + ", got "
+                        + aliases + "; change them with POST /_aliases");
+            }
+        }
+        return body;
+    }
 
     public static ObjectNode parseBody(byte[] body) {
         if (body.length > MAX_CATALOG_BYTES) {

@@ -4,6 +4,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.mapping.Layouts;
 import dev.tidemark.home.api.BeginRebuildRequest;
@@ -66,10 +67,10 @@ final class CatalogService {
 
     CompletableFuture<Function<CatalogEditor, Catalog>> prepareRebuild(BeginRebuildRequest request) {
         String name = request.indexName();
-        Layout previous =
-                proposer.getCatalog().getIndex(name).getTargetGeneration().layout();
+        IndexMetadata index = proposer.getCatalog().getIndex(name);
+        Layout previous = index.getTargetGeneration().layout();
         return parseOnWorker(() -> {
-            ObjectNode body = IndexDefinitions.parseBody(request.body());
+            ObjectNode body = IndexDefinitions.parseRebuildBody(request.body(), index);
             RebuildOptions options = RebuildOptions.extractOptions(body);
             Layout layout = Layouts.parseLayout(body, previous, term.settings());
             options.checkFieldChanges(previous, layout);

@@ -28,7 +28,7 @@ record RebuildDryRun(DocumentStore store, Settings settings) {
     DryRunRequest.Page checkPage(DryRunRequest request) {
         IndexMetadata index = store.getState().catalog().getIndex(request.indexName());
         Layout previous = index.getTargetGeneration().layout();
-        ObjectNode body = IndexDefinitions.parseBody(request.body());
+        ObjectNode body = IndexDefinitions.parseRebuildBody(request.body(), index);
         RebuildOptions.extractOptions(body);
         Layout layout = Layouts.parseLayout(body, previous, settings);
         Schema schema = Schema.of(layout);

@@ -51,7 +51,7 @@ final class DateHistogramAggregation extends BucketAggregation {
         ToLongFunction<JsonNode> parser = bound -> shiftMillis
                 + rounding.removeOffset()
                         .roundDown(
-                                bound.isIntegralNumber() && bound.canConvertToLong()
+                                bound.canConvertToExactIntegral() && bound.canConvertToLong()
                                         ? bound.asLong()
                                         : input.parseValue(bound.asString()));
         Bounds bounds = new Bounds(

@@ -88,7 +88,10 @@ public final class QueryParser {
             case "bool" -> finishQuery(parseBoolean(body, depth), body);
             case "constant_score" ->
                 finishQuery(new ConstantScoreQuery(parseClause(body.getNode("filter"), depth + 1)), body);
-            case "ids" -> finishQuery(createIdsQuery(listTerms(body, "values")), body);
+            case "ids" -> {
+                body.rejectFractionalIds("values");
+                yield finishQuery(createIdsQuery(listTerms(body, "values")), body);
+            }
             case "exists" -> finishQuery(createExistsQuery(body.getString("field")), body);
 
             case "terms" -> parseTerms(body);
