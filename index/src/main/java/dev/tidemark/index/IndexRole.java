@@ -1,5 +1,6 @@
 package dev.tidemark.index;
 
+import dev.tidemark.channel.DiskThreads;
 import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.client.RelayChannelClient;
 import dev.tidemark.channel.readpoint.RelayRegionLink;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** The index role of a node: its replicas on Lucene, and the searches on them. */
@@ -45,6 +47,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
 
     private final long startNanos = System.nanoTime();
     private final CpuScheduler scheduler;
+    private final ExecutorService positionExecutor = DiskThreads.createExecutor("index-position-disk-");
     private final CompletableFuture<Void> warmedUp = new CompletableFuture<>();
     private final LuceneNodeStorage storage;
     private final ReplicaManager replicas;
@@ -68,18 +71,18 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         verificationIntervalNanos = context.settings()
                 .get(IndexSettings.BLOCK_VERIFICATION_INTERVAL)
                 .toNanos();
+        RelayChannelClient channel = RelayChannelClient.start(context);
         NodeServices services = new NodeServices(
-                context,
-                storage,
-                RelayChannelClient.start(context),
-                new BackfillClient(context)::fetchFromHome,
-                scheduler,
-                metrics);
+                context, storage, channel, new BackfillClient(context)::fetchFromHome, scheduler, metrics);
         replicas = new ReplicaManager(
                 services,
                 storage.listShards(),
                 listener -> RelayRegionLink.start(
-                        context, new FileDisk(directory.resolve("read-point")), diskExecutor, view -> {
+                        context,
+                        new FileDisk(directory.resolve("read-point")),
+                        positionExecutor,
+                        channel::isReceiving,
+                        view -> {
                             // The manager opens and reports no replica before its first view. Views repeat.
                             if (warmedUp.isDone() || System.nanoTime() - startNanos > MAX_WARM_UP_WAIT.toNanos()) {
                                 listener.accept(view);
@@ -157,6 +160,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
                 .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
         scheduler.close();
+        positionExecutor.shutdown();
     }
 
     /** Creates the scheduler of a node's settings and cores. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -49,6 +50,7 @@ public final class SimulatedNetwork {
     private long maxReorderDelayNanos = Duration.ofMillis(30).toNanos();
     private MessageFaults faults = MessageFaults.NONE;
     private BiPredicate<String, String> blocked = (_, _) -> false;
+    private Set<String> firewalledNodes = Set.of();
 
     public SimulatedNetwork(Simulation simulation, Topology topology) {
         this.simulation = simulation;
@@ -88,6 +90,15 @@ public final class SimulatedNetwork {
     /** Silently drops the messages from one node to another for which {@code blocked} holds. */
     public void setPartition(BiPredicate<String, String> blocked) {
         this.blocked = blocked;
+    }
+
+    /** Drops the messages and requests of other nodes to {@code nodes}. The responses to their own requests still arrive. */
+    public void setFirewalledNodes(Set<String> nodes) {
+        firewalledNodes = nodes;
+    }
+
+    private boolean isFirewalled(String source, String destination) {
+        return firewalledNodes.contains(destination) && !source.equals(destination);
     }
 
     /** Runs {@code arrival} after the route's delay, or {@code onLoss} if a hop loses the message. */
@@ -198,6 +209,7 @@ public final class SimulatedNetwork {
         @Override
         public boolean isResponsive(String node) {
             return getProcess(node).isRunning()
+                    && !isFirewalled(address.node(), node)
                     && !blocked.test(address.node(), node)
                     && !blocked.test(node, address.node());
         }
@@ -218,6 +230,10 @@ public final class SimulatedNetwork {
 
         private void deliver(
                 Address destination, Object payload, Consumer<CompletableFuture<?>> responder, Runnable onLoss) {
+            if (isFirewalled(address.node(), destination.node())) {
+                onLoss.run();
+                return;
+            }
             transmit(
                     address.node(),
                     destination,

@@ -62,6 +62,9 @@ public final class LivenessTimeouts {
     /** An index node that has not reported for this long is not live. */
     public static final Duration INDEX_NODE_TIMEOUT = multiplyPollInterval(7);
 
+    /** Nor is one whose disk has not completed a small write for this long. */
+    public static final Duration INDEX_DISK_TIMEOUT = multiplyPollInterval(100);
+
     /** An index node deletes a replica this long after it has withdrawn it from its reports. */
     public static final Duration REPLICA_DELETION_DELAY = INDEX_NODE_TIMEOUT.plus(multiplyPollInterval(3));
 

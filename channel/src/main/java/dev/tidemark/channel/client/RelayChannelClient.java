@@ -52,11 +52,15 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private List<Source> liveRelays = List.of();
     private RelayAssignment assignment;
 
+    /** When a frame or a heartbeat last arrived on any stream, or no subscription had a stream. */
+    private long streamActivityNanos;
+
     private RelayChannelClient(RoleContext context) {
         this.context = context;
         totalWindowBytes = context.getHeapBudget().getBytes(Pool.RECEIVED_BATCHES);
         this.progress = new ProgressTracker(context.loop());
         subscriber = new Subscriber(context);
+        streamActivityNanos = context.loop().getNanoTime();
         assignment = RelayAssignment.assignRelays(context.getTopology(), context.node(), List.of());
         timers = List.of(
                 context.loop()
@@ -80,6 +84,16 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
         return subscription;
     }
 
+    /** Returns whether the connections that relays open to this node work. The replies to its own requests use others. */
+    public boolean isReceiving() {
+        EventLoop loop = context.loop();
+        long statusTimeoutNanos = loop.scaleTimeout(LivenessTimeouts.INDEX_NODE_TIMEOUT.toNanos());
+        return listRelays().stream()
+                        .anyMatch(relay -> subscriber.getStatusAgeNanos(relay, Role.RELAY) < statusTimeoutNanos)
+                && loop.getNanoTime() - streamActivityNanos
+                        < loop.scaleTimeout(LivenessTimeouts.SUBSCRIBER_TIMEOUT.toNanos());
+    }
+
     @Override
     public void close() {
         timers.forEach(EventLoop.Timer::cancel);
@@ -95,6 +109,9 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
         assignment = RelayAssignment.assignRelays(context.getTopology(), context.node(), wanRelays);
         progress.selectCurrent(liveRelays, 0, context.loop().getNanoTime());
         List.copyOf(subscriptions).forEach(ShardSubscription::updateRelay);
+        if (subscriptions.stream().noneMatch(ShardSubscription::hasOpenStream)) {
+            streamActivityNanos = context.loop().getNanoTime();
+        }
     }
 
     private List<String> listRelays() {
@@ -183,6 +200,15 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
                     filter,
                     source.getSource().node(),
                     reason);
+        }
+
+        @Override
+        public void onArrival(InboundStream source, long sentNanos, long payloadBytes) {
+            streamActivityNanos = context.loop().getNanoTime();
+        }
+
+        boolean hasOpenStream() {
+            return stream != null && !stream.isClosed();
         }
 
         void updateRelay() {

@@ -15,13 +15,15 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /**
  * Chooses the next read point from the replicas' reports, once. The choice affects only availability and lag: a read
  * is exact at any tick, because a replica answers only from a reader at that tick.
  *
- * <p>An index that cannot answer at a new point for some time does not hold it back for the others, and does not move
- * it either. {@code models/placement.pml} checks this.
+ * <p>The point gives up an index's answers only to keep another index fresh. It therefore waits for every shard that is
+ * about to reach it. During a catch-up no index is fresh, and a shard that is passed could not answer until the end, so the
+ * point then waits for every shard that is not lost. {@code models/point_advance.pml} and {@code models/placement.pml} check this.
  */
 final class CandidateSelector {
     /**
@@ -30,16 +32,14 @@ final class CandidateSelector {
      */
     private static final int MAX_AWAITED_TICK_COUNT = 40;
 
-    /**
-     * A longer step of the point may cross a gap in the log. A shard that is still opening its commit could then serve the
-     * old point but not reach the new one, so such a step waits for it (I5).
-     */
-    private static final int MAX_GAPLESS_STEP_TICK_COUNT = 100;
-
-    /** What one shard or index says of one tick. */
+    /** What one shard says of one tick. An index has the last vote, in this order, that any of its shards has. */
     private enum Vote {
+        /** It answers neither at the point nor at the tick. */
+        LOST,
         HOLDS,
+        /** It will hold the tick. */
         BLOCKS,
+        /** It can answer at the point, now or later, but not at the tick. Only another index moves the point past it. */
         ABSTAINS
     }
 
@@ -48,6 +48,7 @@ final class CandidateSelector {
     private final LongFunction<Optional<Catalog>> catalogs;
     private final Tick point;
     private final Tick registerTick;
+    private final boolean catchingUp;
     /** By shard and node. */
     private final Map<ShardId, Map<String, ReplicaStatus>> liveReplicas = new HashMap<>();
 
@@ -57,7 +58,9 @@ final class CandidateSelector {
             ReplicaTable table,
             LongFunction<Optional<Catalog>> catalogs,
             Tick point,
-            Tick registerTick) {
+            Tick registerTick,
+            boolean catchingUp) {
+        this.catchingUp = catchingUp;
         this.region = region;
         this.table = table;
         this.catalogs = catalogs;
@@ -78,13 +81,21 @@ final class CandidateSelector {
                 .forEach(replicas -> replicas.values().forEach(replica -> ticks.addAll(replica.heldTicks())));
         return ticks.headSet(syncedTick, true).descendingSet().stream()
                 .takeWhile(tick -> tick.seqNo() > point.seqNo())
-                .filter(tick -> catalogs.apply(tick.catalogSeqNo())
-                        .filter(catalog -> canServe(tick, catalog))
-                        .isPresent())
+                .filter(tick -> collectRegionVote(tick, table::mayReturn) == Vote.HOLDS)
                 .findFirst();
     }
 
-    private boolean canServe(Tick tick, Catalog catalog) {
+    /** Judges a peer's candidate only by what is reported: to a relay that has just started, every dead node may return. */
+    boolean acceptsProposal(Tick tick) {
+        return collectRegionVote(tick, _ -> false) != Vote.BLOCKS;
+    }
+
+    /** {@code mayReturn} selects the nodes without a report for which a catch-up waits. */
+    private Vote collectRegionVote(Tick tick, Predicate<String> mayReturn) {
+        Catalog catalog = catalogs.apply(tick.catalogSeqNo()).orElse(null);
+        if (catalog == null) {
+            return Vote.ABSTAINS;
+        }
         // A cutover that the register has passed was complete when it was proposed, and cannot be taken back.
         Optional<Catalog> pointCatalog = catalogs.apply(
                         (tick.seqNo() < registerTick.seqNo() ? point : registerTick).catalogSeqNo())
@@ -96,50 +107,67 @@ final class CandidateSelector {
                     .flatMap(served -> served.findIndex(index.id()))
                     .map(served -> served.getActiveGeneration(region).number() != generation.number())
                     .orElse(generation.publicNumber() > 1);
-            Vote vote = collectIndexVote(index, switching, tick);
+            Vote vote = index.listShards(generation).stream()
+                    .map(shard -> collectShardVote(index, shard, switching, tick, mayReturn))
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
             if (vote == Vote.BLOCKS) {
-                return false;
+                return vote;
             }
             held |= vote == Vote.HOLDS;
         }
-        return held;
+        return held ? Vote.HOLDS : Vote.ABSTAINS;
     }
 
-    private Vote collectIndexVote(IndexMetadata index, boolean switching, Tick tick) {
+    private Vote collectShardVote(
+            IndexMetadata index, ShardId shard, boolean switching, Tick tick, Predicate<String> mayReturn) {
         Generation generation = index.getActiveGeneration(region);
-
-        boolean readAtPoint = !switching && index.id() <= point.seqNo();
-        boolean blocked = false;
-        boolean held = false;
-        for (ShardId shard : index.listShards(generation)) {
-            Vote vote = collectVote(shard, generation.listReplicaNodes(region, shard.shardNumber()), tick);
-            // I8: the point waits for each shard of a new generation that a live node is completing.
-            if (vote == Vote.ABSTAINS && !readAtPoint && isStarting(shard, generation)) {
-                vote = Vote.BLOCKS;
-            }
-            if ((vote == Vote.ABSTAINS && switching)
-                    || (vote == Vote.BLOCKS
-                            && readAtPoint
-                            && tick.number() - point.number() <= MAX_GAPLESS_STEP_TICK_COUNT
-                            && isFarBehindPoint(shard))) {
-                return Vote.ABSTAINS;
-            }
-            blocked |= vote == Vote.BLOCKS;
-            held |= vote == Vote.HOLDS;
+        List<String> placedNodes = generation.listReplicaNodes(region, shard.shardNumber());
+        boolean existsAtPoint = index.id() <= point.seqNo();
+        boolean readAtPoint = existsAtPoint && !switching;
+        Vote vote = collectVote(shard, placedNodes, tick);
+        if (vote != Vote.LOST) {
+            return vote == Vote.BLOCKS && readAtPoint && !catchingUp && isFarBehindPoint(shard) ? Vote.ABSTAINS : vote;
         }
-        return blocked ? Vote.BLOCKS : (held ? Vote.HOLDS : Vote.ABSTAINS);
+        // I8: the point waits for each shard of a new generation that a live node is completing.
+        if ((!readAtPoint && isStarting(shard, generation))
+                || (catchingUp
+                        && existsAtPoint
+                        && placedNodes.stream()
+                                .anyMatch(node ->
+                                        table.isLive(node) ? isReopening(node, shard) : mayReturn.test(node)))) {
+            return Vote.BLOCKS;
+        }
+        boolean answersAtPoint = switching
+                || getReplicas(shard).values().stream()
+                        .anyMatch(replica -> replica.heldTicks().contains(point));
+        return answersAtPoint ? Vote.ABSTAINS : Vote.LOST;
+    }
+
+    private Map<String, ReplicaStatus> getReplicas(ShardId shard) {
+        return liveReplicas.getOrDefault(shard, Map.of());
+    }
+
+    /** Returns whether the live {@code node} may still open the point from its disk. A node that starts reports no replica at first. */
+    private boolean isReopening(String node, ShardId shard) {
+        ReplicaStatus replica = getReplicas(shard).get(node);
+        return replica == null
+                || (replica.state() == State.FAILED
+                        ? !table.hasFailedPersistently(node, shard)
+                        : !replica.heldTicks().isEmpty());
     }
 
     /** Returns whether every replica of {@code shard} is still opening, or replaying what the point has long passed. */
     private boolean isFarBehindPoint(ShardId shard) {
-        return liveReplicas.getOrDefault(shard, Map.of()).values().stream()
+        return getReplicas(shard).values().stream()
+                .filter(replica -> replica.state() != State.FAILED)
                 .map(ReplicaStatus::heldTicks)
                 .allMatch(
                         ticks -> ticks.isEmpty() || ticks.getLast().number() < point.number() - MAX_AWAITED_TICK_COUNT);
     }
 
     private boolean isStarting(ShardId shard, Generation generation) {
-        long failedCount = liveReplicas.getOrDefault(shard, Map.of()).values().stream()
+        long failedCount = getReplicas(shard).values().stream()
                 .filter(replica -> replica.state() == State.FAILED)
                 .count();
         return generation.listReplicaNodes(region, shard.shardNumber()).stream()
@@ -149,12 +177,14 @@ final class CandidateSelector {
     }
 
     private Vote collectVote(ShardId shard, List<String> placedNodes, Tick tick) {
-        Map<String, ReplicaStatus> replicas = liveReplicas.getOrDefault(shard, Map.of());
+        Map<String, ReplicaStatus> replicas = getReplicas(shard);
         List<ReplicaStatus> holders = new ArrayList<>();
         boolean counted = false;
         for (Map.Entry<String, ReplicaStatus> entry : replicas.entrySet()) {
             ReplicaStatus replica = entry.getValue();
-            if (replica.state() != State.FOLLOWING && !isServingDuringBackfill(replica)) {
+            if (replica.state() != State.FOLLOWING
+                    && !isServingDuringBackfill(replica)
+                    && !replica.heldTicks().contains(tick)) {
                 continue;
             }
             counted = true;
@@ -169,7 +199,7 @@ final class CandidateSelector {
             }
         }
         if (!counted) {
-            return Vote.ABSTAINS;
+            return Vote.LOST;
         }
         // The old point keeps serving until the result of a catch-up can survive the loss of one node. A replica
         // that has moved elsewhere is not restored, so it never becomes the second copy.

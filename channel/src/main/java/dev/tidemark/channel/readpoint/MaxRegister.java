@@ -212,7 +212,6 @@ final class MaxRegister {
 
     void advanceSyncedTick(Tick tick) {
         syncedTick = tick;
-        pollWaitingRequests();
     }
 
     /** Takes a commit position of home. It does not bound the points of a replaced relay that is not fenced yet. */
@@ -255,23 +254,19 @@ final class MaxRegister {
                 || Math.max(candidate.seqNo(), store.getPendingState().tick().seqNo()) < floorSeqNo) {
             throw ApiException.unavailable("relay [" + localNode + "] is recovering the read point");
         }
-        // I5: a relay confirms only a tick that it has synced, so the log through a point is on a majority of the
-        // disks.
+        // Two relays have synced the candidate. Waiting for this one too would stop reads while its log is behind.
         return respondWhen(() -> {
             RegisterState durable = store.getDurableState();
             if (durable.tick().seqNo() >= candidate.seqNo()) {
-                boolean current = durable.tick().seqNo() >= floorSeqNo
-                        && durable.tick().seqNo() <= syncedTick.seqNo()
-                        && durable.getIncarnation(localNode) >= minimumIncarnation;
+                boolean current =
+                        durable.tick().seqNo() >= floorSeqNo && durable.getIncarnation(localNode) >= minimumIncarnation;
                 if (current && !durable.voted()) {
                     // Otherwise the majority that holds the point could pass for two empty disks after a power loss.
                     store.markVoted();
                 }
                 return current && durable.voted();
             }
-            if (candidate.seqNo() <= syncedTick.seqNo()) {
-                store.raiseState(candidate, Map.of());
-            }
+            store.raiseState(candidate, Map.of());
             return false;
         });
     }

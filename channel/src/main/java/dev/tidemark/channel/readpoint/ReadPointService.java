@@ -4,6 +4,7 @@ import dev.tidemark.channel.readpoint.RegionProtocol.CatalogRequest;
 import dev.tidemark.channel.readpoint.RegionProtocol.RegionPosition;
 import dev.tidemark.channel.readpoint.RegionProtocol.RegionStatusRequest;
 import dev.tidemark.channel.readpoint.RegionProtocol.ReplicaReport;
+import dev.tidemark.channel.readpoint.RegisterProtocol.PointProposal;
 import dev.tidemark.channel.readpoint.TickTimeline.Stage;
 import dev.tidemark.channel.readpoint.TickTimeline.TimelineRequest;
 import dev.tidemark.channel.uplink.CommitPosition;
@@ -61,13 +62,15 @@ public final class ReadPointService implements RelayObserver {
     private final RegisterStore store;
     private final ReplicaTable replicas;
     private final LaggingReplicaCache laggingReplicas;
+    private final PointProposer proposer;
     private final ReadinessMonitor readiness;
     private final ExchangeClient exchangeClient;
     private final CatalogCache peerCatalogs;
     private final ServedHistoryGuard servedHistories = new ServedHistoryGuard();
     private final TickTimeline timeline;
+    private final RelayProgress logProgress;
+    private final RelayProgress pointProgress;
     private History history = History.EMPTY;
-    private Tick proposedTick = Tick.ZERO;
     private boolean homeReachable;
     private boolean historyMismatch;
     private boolean timersStarted;
@@ -96,10 +99,21 @@ public final class ReadPointService implements RelayObserver {
         laggingReplicas = new LaggingReplicaCache(region, replicas::getLiveReplicasByNode);
         register = new MaxRegister(context, disk, witnessStorage, diskExecutor, freshness, laggingReplicas);
         store = register.getStore();
+        proposer = new PointProposer(context, register, replicas, freshness);
         readiness = new ReadinessMonitor(context);
         exchangeClient = new ExchangeClient(context);
         peerCatalogs = new CatalogCache(context);
         timeline = new TickTimeline(loop);
+        logProgress = new RelayProgress(
+                loop,
+                () -> linkStatus.get().syncedSeqNo(),
+                () -> linkStatus.get().receivedSeqNo());
+        pointProgress = new RelayProgress(
+                loop,
+                () -> Math.min(
+                        register.getSyncedTick().seqNo(),
+                        store.getDurableState().tick().seqNo()),
+                () -> getPublishedTick().seqNo());
     }
 
     /**
@@ -155,11 +169,14 @@ public final class ReadPointService implements RelayObserver {
 
     /**
      * A leaf relay is ready to take over from a voter once its log has reached the newest voting set, and the position
-     * that home had when the process started.
+     * that home had when the process started. No relay is ready while its disk does not keep up.
      */
     private boolean isReady() {
+        if (!logProgress.isCurrent()) {
+            return false;
+        }
         return register.isVoting()
-                ? register.hasReachedFloor()
+                ? register.hasReachedFloor() && pointProgress.isCurrent()
                 : register.getSyncedTick().seqNo() >= register.getFirstHomeSeqNo()
                         && register.getVotingSet().version()
                                 >= context.getTopology().getVotingSet(region).version()
@@ -167,6 +184,10 @@ public final class ReadPointService implements RelayObserver {
     }
 
     private void registerHandlers() {
+        context.endpoint().onMessage(PointProposal.class, loop, (sender, proposal) -> {
+            proposer.addPeerProposal(sender.node(), proposal.tick());
+            proposeCandidate();
+        });
         context.endpoint()
                 .onRequest(
                         TimelineRequest.class,
@@ -196,8 +217,7 @@ public final class ReadPointService implements RelayObserver {
         }
         timersStarted = true;
         loop.schedulePeriodically(EXCHANGE_INTERVAL, () -> {
-            // Allows a candidate to be proposed again, since its exchange may have failed.
-            proposedTick = Tick.ZERO;
+            proposer.allowRetries();
             proposeCandidate();
         });
         loop.schedulePeriodically(PROBE_INTERVAL, this::probeHome);
@@ -266,24 +286,11 @@ public final class ReadPointService implements RelayObserver {
                                 .allMatch(replicas::isLive))) {
             return;
         }
-        Tick point = getPublishedTick();
-        if (register.getSyncedTick().seqNo() <= Math.max(point.seqNo(), proposedTick.seqNo())) {
-            return;
-        }
-        new CandidateSelector(
-                        region,
-                        replicas,
-                        store::findCatalog,
-                        point,
-                        store.getPendingState().tick())
-                .selectCandidate(register.getSyncedTick())
-                .filter(candidate -> candidate.seqNo() > proposedTick.seqNo())
-                .ifPresent(candidate -> {
-                    proposedTick = candidate;
-                    timeline.recordTick(Stage.OPENED, candidate);
-                    exchangedSinceProbe = true;
-                    runExchange(candidate);
-                });
+        proposer.negotiateTick().ifPresent(candidate -> {
+            timeline.recordTick(Stage.OPENED, candidate);
+            exchangedSinceProbe = true;
+            runExchange(candidate);
+        });
     }
 
     private void runExchange(Tick candidate) {

@@ -13,7 +13,8 @@ public final class RegionProtocol {
      * All replicas of the sending index node.
      *
      * @param processId random; with {@code sequence} it identifies a report that a newer one has overtaken
-     * @param connected whether the node has recently had a reply from the receiving relay
+     * @param connected whether the node has recently had a reply from the receiving relay, can receive records, and has a
+     *     disk that responds
      */
     record ReplicaReport(
             long processId, long sequence, boolean connected, ServedPosition served, List<ReplicaStatus> replicas)

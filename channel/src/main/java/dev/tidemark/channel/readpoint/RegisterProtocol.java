@@ -2,6 +2,7 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.core.config.VotingSet;
 import dev.tidemark.core.record.Tick;
+import dev.tidemark.transport.Message;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 public final class RegisterProtocol {
     private RegisterProtocol() {}
 
-    /** Raises the register to {@code candidate}, and reads it. */
+    /** A tick that the sending relay has synced, and that the replicas can serve according to its reports. */
+    public record PointProposal(Tick tick) implements Message {}
+
+    /** Raises the register to {@code candidate}, on which two relays have agreed, and reads it. */
     public record Exchange(Tick candidate) implements Request<RegisterValue> {
         @Override
         public Class<RegisterValue> getResponseType() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class RelayRegionLink implements RegionLink {
 
     private final RoleContext context;
     private final Consumer<View> listener;
+    private final BooleanSupplier isReceiving;
     private final CatalogCache catalogs;
     private final ServedPositionStore served;
     private final long processId;
@@ -56,10 +58,16 @@ public final class RelayRegionLink implements RegionLink {
     private @Nullable PolledStatus regionStatus;
     private @Nullable View deliveredView;
 
-    private RelayRegionLink(RoleContext context, Disk disk, Executor diskExecutor, Consumer<View> listener) {
+    private RelayRegionLink(
+            RoleContext context,
+            Disk disk,
+            Executor diskExecutor,
+            BooleanSupplier isReceiving,
+            Consumer<View> listener) {
         served = new ServedPositionStore(context.loop(), disk, diskExecutor);
         this.context = context;
         this.listener = listener;
+        this.isReceiving = isReceiving;
         catalogs = new CatalogCache(context);
         processId = context.random().nextLong();
         startNanos = context.loop().getNanoTime();
@@ -70,10 +78,17 @@ public final class RelayRegionLink implements RegionLink {
      * Starts reporting. {@code listener} runs on the loop whenever the view changes, and after each poll of
      * the region's status. Its first view already lists the replicas of the other nodes. No view contradicts a point that {@code disk}
      * records, unless it carries a re-seed.
+     *
+     * @param diskExecutor has no other work, whose delay would count as a hung disk
+     * @param isReceiving tells, on the loop, whether records can reach this node
      */
     public static RelayRegionLink start(
-            RoleContext context, Disk disk, Executor diskExecutor, Consumer<View> listener) {
-        RelayRegionLink link = new RelayRegionLink(context, disk, diskExecutor, listener);
+            RoleContext context,
+            Disk disk,
+            Executor diskExecutor,
+            BooleanSupplier isReceiving,
+            Consumer<View> listener) {
+        RelayRegionLink link = new RelayRegionLink(context, disk, diskExecutor, isReceiving, listener);
         context.loop().schedulePeriodically(LivenessTimeouts.POLL_INTERVAL, link::sendReport);
         new RegionStatusPoller(context, NODES_PER_POLL_INTERVAL, status -> {
                     link.regionStatus = status;
@@ -127,12 +142,13 @@ public final class RelayRegionLink implements RegionLink {
                     .toList();
         }
         sequence++;
+        boolean canProgress = isReceiving.getAsBoolean() && !served.isDiskHung();
         long nowNanos = context.loop().getNanoTime();
         for (String relay :
                 context.getTopology().listVotingRelays(context.node().region())) {
             long replyAgeNanos = nowNanos - replyNanosByRelay.computeIfAbsent(relay, _ -> nowNanos);
-            boolean connected =
-                    replyAgeNanos < context.loop().scaleTimeout(LivenessTimeouts.INDEX_NODE_TIMEOUT.toNanos());
+            boolean connected = canProgress
+                    && replyAgeNanos < context.loop().scaleTimeout(LivenessTimeouts.INDEX_NODE_TIMEOUT.toNanos());
             ReplicaReport report = new ReplicaReport(processId, sequence, connected, served.getPosition(), statuses);
             context.endpoint()
                     .call(new Address(relay, Role.RELAY), Lane.CONTROL, report, REPORT_TIMEOUT)

@@ -25,6 +25,12 @@ final class ReplicaTable {
     /** The log is kept this long for a node that has stopped reporting, whatever the retention limit. */
     private static final Duration REPORT_RETENTION = Duration.ofMinutes(1);
 
+    /** A catch-up waits this long for a replica that has failed or stopped reporting, which covers a restart. */
+    static final Duration RETURN_TIMEOUT = Duration.ofSeconds(45);
+
+    /** The first and the last report of a replica's failures, of which none was {@link #RETURN_TIMEOUT} after the previous. */
+    private record FailurePeriod(long startNanos, long endNanos) {}
+
     private record ReceivedReport(long nanoTime, ReplicaReport report) {}
 
     private record ReplicaId(String node, ShardId shard) {}
@@ -38,6 +44,11 @@ final class ReplicaTable {
 
     /** When each replica was last found behind. */
     private final Map<ReplicaId, Long> behindNanoTimes = new HashMap<>();
+
+    private final Map<ReplicaId, FailurePeriod> failurePeriods = new HashMap<>();
+
+    /** When each node last reported that it is connected. */
+    private final Map<String, Long> liveNanoTimes = new HashMap<>();
 
     /** When the last report of a connected node arrived, and the first one after a liveness timeout without any. */
     private long lastReportNanos;
@@ -63,6 +74,7 @@ final class ReplicaTable {
         if (report.connected()) {
             firstReportNanos = now - lastReportNanos < getLivenessTimeoutNanos() ? firstReportNanos : now;
             lastReportNanos = now;
+            liveNanoTimes.put(node, now);
         }
         // The previous report was the replica's state until now.
         for (ReplicaStatus replica : (previous == null ? report : previous.report()).replicas()) {
@@ -71,6 +83,12 @@ final class ReplicaTable {
             }
         }
         for (ReplicaStatus replica : report.replicas()) {
+            if (replica.state() == ReplicaStatus.State.FAILED) {
+                failurePeriods.merge(
+                        new ReplicaId(node, replica.shard()),
+                        new FailurePeriod(now, now),
+                        (period, _) -> new FailurePeriod(period.startNanos(), now));
+            }
             NavigableMap<Long, Long> history = leadingSeqNos.computeIfAbsent(replica.shard(), _ -> new TreeMap<>());
             if (history.isEmpty()
                     || replica.getNewestHeldSeqNo() > history.lastEntry().getValue()) {
@@ -82,6 +100,8 @@ final class ReplicaTable {
     void discardExpiredEntries() {
         reports.values().removeIf(received -> !isWithinMaxAge(received.nanoTime(), REPORT_RETENTION));
         behindNanoTimes.values().removeIf(nanoTime -> !isWithinMaxAge(nanoTime, REJOIN_DELAY));
+        liveNanoTimes.keySet().retainAll(reports.keySet());
+        failurePeriods.values().removeIf(period -> !isWithinMaxAge(period.endNanos(), RETURN_TIMEOUT));
         leadingSeqNos
                 .keySet()
                 .retainAll(streamReportedReplicas().map(ReplicaStatus::shard).collect(Collectors.toSet()));
@@ -99,6 +119,18 @@ final class ReplicaTable {
         return received != null
                 && received.report().connected()
                 && loop.getNanoTime() - received.nanoTime() < getLivenessTimeoutNanos();
+    }
+
+    /** Returns whether {@code node} was live within the return timeout, or this relay has not had reports for that long. */
+    boolean mayReturn(String node) {
+        return isWithinMaxAge(firstReportNanos, RETURN_TIMEOUT)
+                || isWithinMaxAge(liveNanoTimes.getOrDefault(node, firstReportNanos), RETURN_TIMEOUT);
+    }
+
+    /** Returns whether the replica has kept failing for the return timeout. */
+    boolean hasFailedPersistently(String node, ShardId shard) {
+        FailurePeriod period = failurePeriods.get(new ReplicaId(node, shard));
+        return period != null && !isWithinMaxAge(period.startNanos(), RETURN_TIMEOUT);
     }
 
     /** Returns whether this relay has only just started, resumed or been reconnected, so that a live node may seem dead. */

@@ -31,6 +31,7 @@ class CandidateSelectorTest {
     private Tick point = createTick(POINT);
     private LongFunction<Optional<Catalog>> catalogs = this::findCatalog;
     private boolean hasOtherIndex;
+    private boolean catchingUp;
 
     @Test
     void selectsTheNewestTickThatAllCurrentReplicasHold() {
@@ -138,11 +139,70 @@ class CandidateSelectorTest {
 
     @Test
     void doesNotEndACatchUpWhileAShardOfAnotherIndexOpens() {
+        catchingUp = true;
         point = createTick(CUTOVER);
         reportOtherIndex(CUTOVER, 5_000);
         report("index-1", createReplica(2, 0, FOLLOWING, 0), createReplica(2, 1, FOLLOWING, 0));
 
         assertThat(selectTickNumber(5_000)).isEmpty();
+    }
+
+    @Test
+    void waitsDuringACatchUpForASilentNodeUntilTheReturnTimeout() {
+        catchingUp = true;
+        report("index-1", createReplica(1, 0, BACKFILLING, 0, POINT), createReplica(1, 1, BACKFILLING, 0, POINT));
+        assertWaitsForReturnTimeout(() -> {});
+    }
+
+    @Test
+    void waitsDuringACatchUpForAFailedReplicaUntilTheReturnTimeout() {
+        catchingUp = true;
+        assertWaitsForReturnTimeout(() -> SimulatedRegion.INDEX_NODES.forEach(node -> report(
+                node,
+                createReplica(1, 0, ReplicaStatus.State.FAILED, 0),
+                createReplica(1, 1, FOLLOWING, 0, POINT, 9))));
+    }
+
+    @Test
+    void waitsDuringACatchUpForANodeThatStartsButNotForAnEmptyDisk() {
+        catchingUp = true;
+        reportOtherIndex(POINT, 9);
+        SimulatedRegion.INDEX_NODES.forEach(this::report);
+        assertThat(selectTickNumber(10)).isEmpty();
+
+        SimulatedRegion.INDEX_NODES.forEach(
+                node -> report(node, createReplica(1, 0, BACKFILLING, 0), createReplica(1, 1, BACKFILLING, 0)));
+        assertThat(selectTickNumber(10)).contains(9L);
+    }
+
+    @Test
+    void acceptsAProposalUnlessAReportedShardLacksIt() {
+        catchingUp = true;
+        assertThat(createSelector().acceptsProposal(createTick(9))).isTrue();
+        report("index-1", createReplica(1, 0, FOLLOWING, 0, POINT, 4));
+        assertThat(createSelector().acceptsProposal(createTick(9))).isFalse();
+    }
+
+    @Test
+    void passesAFailedShardThatHoldsThePointOnlyForAnotherIndex() {
+        report(
+                "index-1",
+                createReplica(1, 0, ReplicaStatus.State.FAILED, 0, POINT),
+                createReplica(1, 1, FOLLOWING, 0, POINT, 4));
+        assertThat(selectTickNumber(10)).isEmpty();
+        reportOtherIndex(POINT, 4);
+        assertThat(selectTickNumber(10)).contains(4L);
+    }
+
+    private void assertWaitsForReturnTimeout(Runnable reporter) {
+        Duration interval = Duration.ofMillis(500);
+        for (long remaining = ReplicaTable.RETURN_TIMEOUT.dividedBy(interval); remaining >= 0; remaining--) {
+            reporter.run();
+            reportOtherIndex(POINT, 9);
+            table.discardExpiredEntries();
+            assertThat(selectTickNumber(10)).isEqualTo(remaining > 0 ? Optional.empty() : Optional.of(9L));
+            simulation.runFor(interval);
+        }
     }
 
     @Test
@@ -172,9 +232,11 @@ class CandidateSelectorTest {
     }
 
     private Optional<Long> selectTickNumber(long syncedTickNumber) {
-        return new CandidateSelector(SimulatedRegion.REGION, table, catalogs, point, registerTick)
-                .selectCandidate(createTick(syncedTickNumber))
-                .map(Tick::number);
+        return createSelector().selectCandidate(createTick(syncedTickNumber)).map(Tick::number);
+    }
+
+    private CandidateSelector createSelector() {
+        return new CandidateSelector(SimulatedRegion.REGION, table, catalogs, point, registerTick, catchingUp);
     }
 
     private void report(String node, ReplicaStatus... replicas) {

@@ -174,6 +174,7 @@ final class SimulatedRegion {
                 context,
                 indexDisks.computeIfAbsent(name, _ -> new SimulatedDisk()),
                 Runnable::run,
+                () -> true,
                 view -> views.put(name, view));
         context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 60)), () -> {
             streamReceivedCatalogs().forEach(context.membership()::observeCatalog);

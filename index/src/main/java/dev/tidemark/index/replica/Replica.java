@@ -68,6 +68,7 @@ final class Replica {
 
     private @Nullable PointReplay pointReplay;
     private boolean replayedPointMissing;
+    private int openingSnapshotCount;
     private boolean loaded;
     private boolean caughtUp;
 
@@ -150,6 +151,14 @@ final class Replica {
         return feed.findBackfill().isPresent();
     }
 
+    boolean holdsTick(long seqNo) {
+        return heldTicks.containsTick(seqNo) && seqNo < getUnreportedSeqNo();
+    }
+
+    List<Tick> listReportedTicks() {
+        return heldTicks.listTicks(getUnreportedSeqNo());
+    }
+
     Optional<HeldTick> acquireTick(long seqNo) {
         return heldTicks.acquireTick(seqNo);
     }
@@ -216,8 +225,11 @@ final class Replica {
         feed.start();
         for (Commit commit : commitManager.listCommits()) {
             if (commit.state().isExact()) {
-                commitManager.submitTask(
-                        () -> new HeldTick(commit.state(), storage.openSnapshot(commit)), this::addSnapshot);
+                openingSnapshotCount++;
+                commitManager.submitTask(() -> new HeldTick(commit.state(), storage.openSnapshot(commit)), held -> {
+                    openingSnapshotCount--;
+                    addSnapshot(held);
+                });
             }
         }
     }
@@ -289,7 +301,7 @@ final class Replica {
             return;
         }
         Optional<StreamPosition> position = feed.findPosition();
-        List<Tick> ticks = heldTicks.listTicks(getUnreportedSeqNo());
+        List<Tick> ticks = listReportedTicks();
         Optional<HeldTick> newest = heldTicks.findNewest(Long.MAX_VALUE);
         long documentsDone = feed.isRestoring()
                 ? feed.getDocumentsDone()
@@ -299,7 +311,9 @@ final class Replica {
         // The point waits for a shard's only following replica, which at a gap would stall every other index.
         boolean stalledBeforePoint = feed.isAtGap()
                 && position.orElseThrow().seqNo() < host.getRegion().getPointSeqNo();
-        boolean following = !feed.isRestoring() && uncommittedExactSeqNos.isEmpty() && !stalledBeforePoint;
+        // To the relays, a backfill without ticks is a replica that has lost the point.
+        boolean opening = ticks.isEmpty() && openingSnapshotCount > 0;
+        boolean following = opening || (!feed.isRestoring() && uncommittedExactSeqNos.isEmpty() && !stalledBeforePoint);
         host.publishStatus(new ReplicaStatus(
                 shard,
                 following ? ReplicaStatus.State.FOLLOWING : ReplicaStatus.State.BACKFILLING,

@@ -87,6 +87,7 @@ public final class ReplicaManager {
     private final TaskScope scope;
     private final RegionLink link;
     private final PointHistory pointHistory;
+    private final RetainedReaders retainedReaders;
     private final Replica.Host host = new ReplicaHost();
     private final int backfillWindowSize;
     private final Map<ShardId, Slot> slots = new TreeMap<>(Comparator.comparingLong(ShardId::indexId)
@@ -118,6 +119,8 @@ public final class ReplicaManager {
         loop = services.context().loop();
         scope = new TaskScope(loop, cause -> LOG.error("Cannot delete the files of a replica", cause));
         pointHistory = new PointHistory(loop);
+        retainedReaders = new RetainedReaders((shard, held) ->
+                scope.releaseResource(services.scheduler().getExecutors(shard).live(), held));
         backfillWindowSize = services.context().settings().get(IndexSettings.BACKFILL_WINDOW_CHUNKS);
         storedShards.forEach(shard -> slots.put(shard, new Slot(loop.getNanoTime())));
         new PeerRequestHandler(services, this).registerHandlers();
@@ -134,10 +137,9 @@ public final class ReplicaManager {
 
     /** Returns a new reference to the snapshot of {@code shard} at exactly {@code seqNo}, if this node holds it. */
     public Optional<AcquiredTick> acquireTick(ShardId shard, long seqNo) {
-        Replica replica = openReplicas.get(shard);
-        return replica == null
-                ? Optional.empty()
-                : replica.acquireTick(seqNo).map(held -> new AcquiredTick(replica.getLayout(), held));
+        return findReplica(shard)
+                .flatMap(replica -> replica.acquireTick(seqNo).map(held -> new AcquiredTick(replica.getLayout(), held)))
+                .or(() -> retainedReaders.acquireTick(shard, seqNo));
     }
 
     /** Returns a new reference to the newest snapshot of {@code shard}, if it is at or past {@code minimumSeqNo}. */
@@ -162,9 +164,18 @@ public final class ReplicaManager {
         return discarded;
     }
 
-    /** Closes the replica, verifies its commits and restores it. */
+    /** Closes the replica and its snapshots after a failed read, verifies its commits and restores it. */
     public void failReplica(ShardId shard, Throwable cause) {
-        findReplica(shard).ifPresent(replica -> loop.execute(() -> host.failReplica(replica, cause)));
+        Optional<Replica> failedReplica = findReplica(shard);
+        loop.execute(() -> {
+            failedReplica.ifPresent(replica -> host.failReplica(replica, cause));
+            boolean reportsRetainedTicks = findReplica(shard).isEmpty()
+                    && !retainedReaders.listTicks(shard).isEmpty();
+            retainedReaders.releaseShard(shard);
+            if (reportsRetainedTicks) {
+                reportFailure(shard);
+            }
+        });
     }
 
     /** Verifies the replica's newest commit, and fails the replica if that is corrupt. */
@@ -249,6 +260,12 @@ public final class ReplicaManager {
                 retireShard(shard, slot, current.getView());
             }
             findReplica(shard).ifPresent(replica -> replica.update(budget));
+            if (findReplica(shard)
+                    .filter(replica -> replica.holdsTick(current.getPointSeqNo()))
+                    .isPresent()) {
+                retainedReaders.releaseShard(shard);
+            }
+            retainedReaders.pruneTicks(shard, pointHistory.getRecentSeqNo(), current.getPointSeqNo());
         }
         maybeEvictShard(current);
     }
@@ -371,7 +388,17 @@ public final class ReplicaManager {
                                 && !findReplica(other).map(Replica::hasCaughtUp).orElse(false));
     }
 
+    private void reportFailure(ShardId shard) {
+        link.updateReplica(new ReplicaStatus(
+                shard, ReplicaStatus.State.FAILED, retainedReaders.listTicks(shard), 0, 0, 0, 0, 0, null));
+    }
+
     private void closeReplica(ShardId shard, Slot slot) {
+        retainedReaders.releaseShard(shard);
+        stopReplica(shard, slot);
+    }
+
+    private void stopReplica(ShardId shard, Slot slot) {
         Replica replica = openReplicas.remove(shard);
         if (replica != null) {
             CompletableFuture<Void> released = new CompletableFuture<>();
@@ -437,8 +464,9 @@ public final class ReplicaManager {
                     MIN_REOPEN_DELAY.toNanos(),
                     MAX_REOPEN_DELAY.toNanos());
             slot.failedNanos = now;
-            closeReplica(shard, slot);
-            link.updateReplica(new ReplicaStatus(shard, ReplicaStatus.State.FAILED, List.of(), 0, 0, 0, 0, 0, null));
+            retainedReaders.handleFailure(replica, cause);
+            stopReplica(shard, slot);
+            reportFailure(shard);
         }
     }
 }

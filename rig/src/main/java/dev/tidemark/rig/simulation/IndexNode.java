@@ -1,6 +1,5 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.backfill.BackfillClient;
 import dev.tidemark.channel.client.RelayChannelClient;
 import dev.tidemark.channel.readpoint.RegionLink;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** The index role of one process: the real replicas on the in-memory storage, observed by the checkers. */
@@ -48,11 +48,16 @@ final class IndexNode {
     private final Map<ShardId, ReplicaStatus> statuses = new LinkedHashMap<>();
     private int failureCount;
 
-    IndexNode(RoleContext context, MemoryNodeStorage storage, IndexExecutors executors, Checkers checkers) {
+    IndexNode(
+            RoleContext context,
+            MemoryNodeStorage storage,
+            IndexExecutors executors,
+            Executor positionExecutor,
+            Checkers checkers) {
         this.spec = context.node();
         this.storage = storage;
         this.checkers = checkers;
-        ChannelClient channel = RelayChannelClient.start(context);
+        RelayChannelClient channel = RelayChannelClient.start(context);
         NodeServices services = new NodeServices(
                 context,
                 storage,
@@ -64,7 +69,10 @@ final class IndexNode {
                 new BackfillClient(context)::fetchFromHome,
                 executors,
                 IndexMetrics.registerMeters(context.metrics()));
-        manager = new ReplicaManager(services, storage.listShards(), listener -> new CheckedLink(context, listener));
+        manager = new ReplicaManager(
+                services,
+                storage.listShards(),
+                listener -> new CheckedLink(context, channel, positionExecutor, listener));
         context.endpoint()
                 .onRequest(
                         ScanRequest.class,
@@ -108,12 +116,14 @@ final class IndexNode {
         private final RegionLink delegate;
         private long pointSeqNo;
 
-        CheckedLink(RoleContext context, Consumer<View> listener) {
-            delegate = RelayRegionLink.start(context, new SimulatedDisk(), Runnable::run, view -> {
-                checkers.observePoint(spec.region(), view.point());
-                pointSeqNo = view.point().seqNo();
-                listener.accept(view);
-            });
+        CheckedLink(
+                RoleContext context, RelayChannelClient channel, Executor positionExecutor, Consumer<View> listener) {
+            delegate = RelayRegionLink.start(
+                    context, new SimulatedDisk(), positionExecutor, channel::isReceiving, view -> {
+                        checkers.observePoint(spec.region(), view.point());
+                        pointSeqNo = view.point().seqNo();
+                        listener.accept(view);
+                    });
         }
 
         @Override

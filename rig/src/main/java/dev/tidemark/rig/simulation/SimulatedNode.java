@@ -17,6 +17,7 @@ import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.RoleContext;
 import dev.tidemark.transport.TopologyGossip;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,10 @@ final class SimulatedNode {
     private NodeDisks disks;
     private SimulatedDisk witnessDisk = new SimulatedDisk();
     private boolean slowDisk;
+
+    /** Incomplete while the disk of the index role hangs. */
+    private CompletableFuture<Void> indexDiskResumption = CompletableFuture.completedFuture(null);
+
     private @Nullable RelayRole relay;
     private @Nullable IndexNode index;
     private @Nullable GatewayNode gateway;
@@ -72,6 +77,23 @@ final class SimulatedNode {
 
     void setSlowDisk(boolean slowDisk) {
         this.slowDisk = slowDisk;
+    }
+
+    /** Blocks the file operations of the index role, until the returned action runs. */
+    Runnable blockIndexDisk() {
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        indexDiskResumption = resumption;
+        return () -> resumption.complete(null);
+    }
+
+    private Executor wrapIndexDisk(Executor executor) {
+        return task -> {
+            if (indexDiskResumption.isDone()) {
+                executor.execute(task);
+            } else {
+                indexDiskResumption.thenRunAsync(() -> executor.execute(task), getProcess());
+            }
+        };
     }
 
     Optional<LinkStatus> findLink() {
@@ -121,8 +143,11 @@ final class SimulatedNode {
                 case RELAY -> relay = startRelay(context, diskExecutor);
                 case INDEX -> {
                     IndexExecutors executors = new IndexExecutors(
-                            loop.createExecutor(15, cpu), loop.createExecutor(100, cpu), loop.createExecutor(20, cpu));
-                    index = new IndexNode(context, disks.replicas, executors, cluster.getCheckers());
+                            loop.createExecutor(15, cpu),
+                            loop.createExecutor(100, cpu),
+                            wrapIndexDisk(loop.createExecutor(20, cpu)));
+                    index = new IndexNode(
+                            context, disks.replicas, executors, wrapIndexDisk(Runnable::run), cluster.getCheckers());
                 }
                 case GATEWAY -> gateway = new GatewayNode(context, cluster.getCheckers());
             }

@@ -1,0 +1,106 @@
+package dev.tidemark.channel.readpoint;
+
+import dev.tidemark.channel.readpoint.RegisterProtocol.PointProposal;
+import dev.tidemark.core.config.Role;
+import dev.tidemark.core.record.Tick;
+import dev.tidemark.core.runtime.EventLoop;
+import dev.tidemark.transport.Address;
+import dev.tidemark.transport.Lane;
+import dev.tidemark.transport.LivenessTimeouts;
+import dev.tidemark.transport.RoleContext;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Agrees on the next read point with one other relay, before any register has it. A register cannot move back, so one
+ * relay's log and reports must not decide. Every tick in a register is thus synced on two relays (I5). {@code
+ * models/point_advance.pml} checks this. Confined to the loop.
+ */
+final class PointProposer {
+    /** A region with a higher lag is catching up. */
+    private static final Duration MAX_FRESH_LAG = Duration.ofSeconds(5);
+
+    private record ReceivedProposal(Tick tick, long nanoTime) {}
+
+    private final RoleContext context;
+    private final EventLoop loop;
+    private final MaxRegister register;
+    private final ReplicaTable replicas;
+    private final FreshnessTracker freshness;
+    private final Map<String, ReceivedProposal> proposalsByPeer = new TreeMap<>();
+    private Tick proposedTick = Tick.ZERO;
+    private Tick acceptedTick = Tick.ZERO;
+
+    PointProposer(RoleContext context, MaxRegister register, ReplicaTable replicas, FreshnessTracker freshness) {
+        this.context = context;
+        this.loop = context.loop();
+        this.register = register;
+        this.replicas = replicas;
+        this.freshness = freshness;
+    }
+
+    void addPeerProposal(String peer, Tick tick) {
+        proposalsByPeer.put(peer, new ReceivedProposal(tick, loop.getNanoTime()));
+    }
+
+    /** Allows a tick to be proposed and accepted again, because its message or exchange may have failed. */
+    void allowRetries() {
+        proposedTick = Tick.ZERO;
+        acceptedTick = Tick.ZERO;
+    }
+
+    /** Sends this relay's candidate to its peers, and returns a new one of theirs that it accepts. */
+    Optional<Tick> negotiateTick() {
+        RegisterState state = register.getStore().getPendingState();
+        Tick point = state.publishedTick();
+        Tick syncedTick = register.getSyncedTick();
+        long expiryNanos = loop.getNanoTime() - loop.scaleTimeout(LivenessTimeouts.INDEX_NODE_TIMEOUT.toNanos());
+        proposalsByPeer.keySet().retainAll(register.getVotingSet().listRelays());
+        proposalsByPeer
+                .values()
+                .removeIf(proposal -> proposal.nanoTime() - expiryNanos < 0
+                        || proposal.tick().seqNo() <= Math.max(point.seqNo(), acceptedTick.seqNo()));
+        boolean mayPropose = syncedTick.seqNo() > Math.max(point.seqNo(), proposedTick.seqNo());
+        if (!mayPropose && proposalsByPeer.isEmpty()) {
+            return Optional.empty();
+        }
+        CandidateSelector selector = new CandidateSelector(
+                context.node().region(),
+                replicas,
+                register.getStore()::findCatalog,
+                point,
+                state.tick(),
+                isCatchingUp(point));
+        if (mayPropose) {
+            selector.selectCandidate(syncedTick)
+                    .filter(tick -> tick.seqNo() > proposedTick.seqNo())
+                    .ifPresent(this::sendProposal);
+        }
+        Optional<Tick> accepted = proposalsByPeer.values().stream()
+                .map(ReceivedProposal::tick)
+                .distinct()
+                .filter(tick -> tick.seqNo() <= syncedTick.seqNo() && selector.acceptsProposal(tick))
+                .max(Comparator.comparingLong(Tick::seqNo));
+        acceptedTick = accepted.orElse(acceptedTick);
+        return accepted;
+    }
+
+    private void sendProposal(Tick tick) {
+        proposedTick = tick;
+        for (String relay : register.getVotingSet().listRelays()) {
+            if (!relay.equals(context.node().name())) {
+                context.endpoint().send(new Address(relay, Role.RELAY), Lane.CONTROL, new PointProposal(tick));
+            }
+        }
+    }
+
+    /** A relay does not confirm a point below its floor, so such a point is not worth keeping. */
+    private boolean isCatchingUp(Tick point) {
+        Long lagNanos = freshness.findLagNanos(point);
+        return register.hasReachedFloor()
+                && (lagNanos == null || lagNanos > loop.scaleTimeout(MAX_FRESH_LAG.toNanos()));
+    }
+}

@@ -1,0 +1,111 @@
+/*
+ * The choice of the next read point (CandidateSelector, PointProposer). read_point.pml checks the register that stores it.
+ *
+ * Two indexes have one shard with one copy each, which holds every tick from the point to its position. Relays sync and
+ * copies apply at any speed. A relay proposes a tick from its own view, and a second relay publishes it if it has synced
+ * that tick too and knows no shard for which the point must wait.
+ *
+ * Faults: one relay stops, or hears nothing from copy 0. Copy 0 falls silent or cannot write its disk, and then returns
+ * or counts as lost after a timeout. The region is either fresh or catching up.
+ *
+ * Checked:
+ *   - a point is synced on two relays, and any two live relays can confirm it;
+ *   - the point passes a copy only for the sake of another index, only after a fault of that copy, and during a catch-up
+ *     only once the copy is lost;
+ *   - a copy that cannot write answers until the point passes it;
+ *   - when the system can take no further step, the point is at home's position.
+ *
+ * Each flag removes one rule:
+ *   NO_SECOND_SYNC        the second relay need not have synced the tick
+ *   NO_SECOND_VIEW        the second relay ignores its own reports
+ *   CONFIRM_AFTER_SYNC    a register accepts only a tick that its own relay has synced
+ *   SILENT_IS_LOST        a catch-up does not wait for a silent or failed copy
+ *   NO_LOSS_TIMEOUT       a catch-up waits for it for ever
+ *   FAILURE_CLOSES_READER a copy that cannot write releases its ticks
+ */
+#define TICKS 2
+#define NONE 3
+
+mtype = { FOLLOWING, SILENT, FAILED };
+
+mtype state = FOLLOWING;  /* of copy 0 */
+byte point, synced[3], proposal[3], position[2], stopped_relay = NONE, isolated_relay = NONE;
+bool catching_up, timed_out, has_reader = true, had_fault;
+
+#define IS_UP(r) (r != stopped_relay)
+#define SEES_FOLLOWING(r) (state == FOLLOWING && r != isolated_relay)
+#define SEES_FAILED(r) (state == FAILED && r != isolated_relay)
+
+/* For the isolated relay, the copy has timed out long ago. */
+#if defined(SILENT_IS_LOST)
+#define MAY_RETURN(r) false
+#elif defined(NO_LOSS_TIMEOUT)
+#define MAY_RETURN(r) catching_up
+#else
+#define MAY_RETURN(r) (catching_up && !timed_out && r != isolated_relay)
+#endif
+
+#define PROPOSER_WAITS(r, t) (position[0] < t && (SEES_FOLLOWING(r) || MAY_RETURN(r)))
+#define MAY_PROPOSE(r, t) (IS_UP(r) && t > point && t != proposal[r] && t <= synced[r] && t <= position[1] && !PROPOSER_WAITS(r, t))
+
+/* The second relay waits only for what is reported to it: after its own restart, every dead node has just fallen silent. */
+#ifdef NO_SECOND_VIEW
+#define SECOND_WAITS(r, t) false
+#else
+#define SECOND_WAITS(r, t) (position[0] < t && (SEES_FOLLOWING(r) || (SEES_FAILED(r) && MAY_RETURN(r))))
+#endif
+#ifdef NO_SECOND_SYNC
+#define HAS_SYNCED(r, t) true
+#else
+#define HAS_SYNCED(r, t) (t <= synced[r])
+#endif
+#define MAY_PUBLISH(r, t) (IS_UP(r) && t > point && HAS_SYNCED(r, t) && !SECOND_WAITS(r, t))
+
+#ifdef CONFIRM_AFTER_SYNC
+#define CONFIRMS(r) (IS_UP(r) && synced[r] >= point)
+#else
+#define CONFIRMS(r) IS_UP(r)
+#endif
+
+inline publish_tick(t) {
+  point = t;
+  assert((synced[0] >= point) + (synced[1] >= point) + (synced[2] >= point) >= 2);
+  assert(position[1] >= point);
+  assert(position[0] >= point || (had_fault && (!catching_up || timed_out)))
+}
+
+proctype Relay(byte r) {
+  do
+  :: d_step { IS_UP(r) && synced[r] < TICKS -> synced[r]++ }
+  :: d_step { MAY_PROPOSE(r, 2) -> proposal[r] = 2 }
+  :: d_step { MAY_PROPOSE(r, 1) && proposal[r] == 0 -> proposal[r] = 1 }
+  :: d_step { MAY_PUBLISH(r, proposal[(r + 1) % 3]) -> publish_tick(proposal[(r + 1) % 3]) }
+  :: d_step { MAY_PUBLISH(r, proposal[(r + 2) % 3]) -> publish_tick(proposal[(r + 2) % 3]) }
+  od
+}
+
+init {
+  atomic {
+    if :: catching_up = true :: skip fi;
+    if :: isolated_relay = 0 :: skip fi;
+    run Relay(0); run Relay(1); run Relay(2)
+  }
+  do
+  :: d_step { state == FOLLOWING && position[0] < TICKS -> position[0]++ }
+  :: d_step { position[1] < TICKS -> position[1]++ }
+  :: d_step { isolated_relay == NONE && stopped_relay == NONE -> stopped_relay = 0 }
+  :: atomic {
+       isolated_relay == NONE && !had_fault ->
+       had_fault = true;
+       if :: state = SILENT :: state = FAILED fi;
+#ifdef FAILURE_CLOSES_READER
+       has_reader = state != FAILED
+#endif
+     }
+  :: d_step { state != FOLLOWING && !timed_out -> state = FOLLOWING; has_reader = true }
+  :: d_step { state != FOLLOWING && !timed_out -> timed_out = true }
+  :: d_step { CONFIRMS(0) + CONFIRMS(1) + CONFIRMS(2) < 2 -> assert(false) }
+  :: d_step { position[0] >= point && !has_reader -> assert(has_reader) }
+  :: timeout -> assert(point == TICKS); break
+  od
+}
