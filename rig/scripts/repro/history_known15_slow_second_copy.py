@@ -1,9 +1,11 @@
 """BR-02, BR-06, FT-02: a slow second copy's backlog is unbounded, so one kill stops the index's reads.
 
 A proxy limits the stream of index-2 to half of the write rate for 30 s, and index-1 is then killed. The limit stays, as
-a slow node would. Expected: reads continue. --control omits the limit.
+a slow node would. Expected: reads continue. --control omits the limit. --low-min-rate lowers write.min_rate
+below the rate of index-2, so that flow control may hold the writers back.
 """
 
+import sys
 import time
 
 from harness import IS_CONTROL, run_reproduction, send_request
@@ -27,7 +29,8 @@ STREAM_BYTES_PER_SECOND = 200 * 790  # 200 writes/s of 790 compressed bytes
 
 
 def reproduce() -> list[str]:
-    with ShapedCluster(NODES, lambda _, destination: destination == "index-2") as cluster:
+    settings = ["write.min_rate: 20"] if "--low-min-rate" in sys.argv else []
+    with ShapedCluster(NODES, lambda _, destination: destination == "index-2", *settings) as cluster:
         url = cluster.url
         create_index(url, "listings")
         wait_for_green(url)

@@ -183,7 +183,8 @@ class ShapedCluster:
     0 is no limit. It uses four loopback ports per node, from TIDEMARK_BASE_PORT (default 41000).
     """
 
-    def __init__(self, roles_by_node: dict[str, str], is_limited: Callable[[str, str], bool]) -> None:
+    def __init__(self, roles_by_node: dict[str, str], is_limited: Callable[[str, str], bool], *settings: str) -> None:
+        self.settings = settings
         self.roles_by_node, self.is_limited = roles_by_node, is_limited
         base_port = int(os.environ.get("TIDEMARK_BASE_PORT", 41000))
         self.ports = {node: base_port + 4 * position for position, node in enumerate(roles_by_node)}
@@ -230,7 +231,12 @@ class ShapedCluster:
         await asyncio.sleep(3600)
 
     def __enter__(self) -> "ShapedCluster":
-        lines = [f"cluster_id: shaped-{uuid.uuid4()}", "home: east", "nodes:"]
+        lines = [
+            f"cluster_id: shaped-{uuid.uuid4()}",
+            "home: east",
+            f"settings: {{{', '.join(self.settings)}}}",
+            "nodes:",
+        ]
         for node, roles in self.roles_by_node.items():
             port = self.ports[node]
             options = [f"raft_port: {port + 1}" if "log" in roles else f"proxy_ports: {{east: {port + 3}}}"]

@@ -209,7 +209,8 @@ final class Leader {
                     .ifPresent(next -> catalogService.changeCatalog(_ -> next));
             return;
         }
-        flowControl.updateRegion(region, regions.getSyncedSeqNo(region), regions.getAppliedSeqNo(region, catalog));
+        long appliedSeqNo = Math.min(regions.getAppliedSeqNo(region, catalog), regions.updateStandbys(status, catalog));
+        flowControl.updateRegion(region, regions.getSyncedSeqNo(region), appliedSeqNo);
         planChange(region, () -> rebuilds.evaluateReport(status, editor))
                 .or(() -> planChange(region, () -> membership.evaluateReport(status, editor)))
                 .ifPresent(next -> catalogService.changeCatalog(_ -> next));

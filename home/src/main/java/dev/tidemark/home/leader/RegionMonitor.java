@@ -31,6 +31,7 @@ final class RegionMonitor {
     private final Duration recentReportAge;
     private final Duration unreachableTimeout;
     private final Map<String, Map<String, Report>> reportsByRegion = new HashMap<>();
+    private final Map<String, StandbyTracker> standbysByRegion = new HashMap<>();
 
     RegionMonitor(EventLoop loop) {
         this.loop = loop;
@@ -93,6 +94,15 @@ final class RegionMonitor {
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
+    /** Updates the region's {@link StandbyTracker}, and returns the position that every second copy in it has applied. */
+    long updateStandbys(RegionStatus status, Catalog catalog) {
+        long pointSeqNo =
+                findNewestStatus(status.region()).orElse(status).point().seqNo();
+        return standbysByRegion
+                .computeIfAbsent(status.region(), _ -> new StandbyTracker(loop))
+                .updatePositions(collectReplicaPositions(status.region(), catalog), pointSeqNo);
+    }
+
     RegionReplication describeRegion(String region, Catalog catalog) {
         RegionStatus newest = findNewestStatus(region).orElse(null);
         if (newest == null) {
@@ -134,22 +144,35 @@ final class RegionMonitor {
 
     /** Returns each serving shard's highest applied position, or -1 if its reported replicas are all backfilling. */
     private Map<ShardId, Long> collectShardPositions(String region, Catalog catalog) {
+        Map<ShardId, Long> positions = new HashMap<>();
+        collectReplicaPositions(region, catalog)
+                .forEach((shard, positionsByNode) -> positions.put(shard, Collections.max(positionsByNode.values())));
+        return positions;
+    }
+
+    /** Returns the applied position of each serving replica, by shard and node, or -1 for one that is backfilling. */
+    private Map<ShardId, Map<String, Long>> collectReplicaPositions(String region, Catalog catalog) {
         Map<Long, Integer> activeGenerations = new HashMap<>();
         catalog.indexes()
                 .forEach(index -> activeGenerations.put(
                         index.id(), index.getActiveGeneration(region).number()));
-        Map<ShardId, Long> positions = new HashMap<>();
+        Map<ShardId, Map<String, Long>> positions = new HashMap<>();
         for (Report report : listUsableReports(region, recentReportAge)) {
-            report.status().replicas().values().stream()
-                    .flatMap(List::stream)
-                    .filter(replica -> replica.state() != ReplicaStatus.State.FAILED
-                            && replica.shard().generation()
-                                    == activeGenerations.getOrDefault(
-                                            replica.shard().indexId(), 0))
-                    .forEach(replica -> positions.merge(
-                            replica.shard(),
-                            replica.state() == ReplicaStatus.State.FOLLOWING ? replica.appliedSeqNo() : -1,
-                            Math::max));
+            report.status()
+                    .replicas()
+                    .forEach((node, replicas) -> replicas.stream()
+                            .filter(replica -> replica.state() != ReplicaStatus.State.FAILED
+                                    && replica.shard().generation()
+                                            == activeGenerations.getOrDefault(
+                                                    replica.shard().indexId(), 0))
+                            .forEach(replica -> positions
+                                    .computeIfAbsent(replica.shard(), _ -> new HashMap<>())
+                                    .merge(
+                                            node,
+                                            replica.state() == ReplicaStatus.State.FOLLOWING
+                                                    ? replica.appliedSeqNo()
+                                                    : -1,
+                                            Math::max)));
         }
         return positions;
     }

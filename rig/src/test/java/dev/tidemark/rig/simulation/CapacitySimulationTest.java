@@ -3,6 +3,8 @@ package dev.tidemark.rig.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.gateway.read.FreshnessDemand;
+import dev.tidemark.gateway.read.ReadResult;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.simulator.ShapedLink;
 import dev.tidemark.simulator.ShapedLink.Queueing;
@@ -99,6 +101,30 @@ class CapacitySimulationTest {
         link.setCapacity(200);
         runLoad(200, 15);
         assertThat(lagMs).isLessThan(500);
+    }
+
+    @Test
+    void keepsASlowSecondCopyAbleToTakeOver() {
+        idCount = 1_800;
+        cluster.getNode("eu-index-2").getCpu().setRate(400);
+        runLoad(700, 12);
+        assertThat(maxLagMs).isLessThan(3_000);
+
+        SimulatedNode currentNode = cluster.getNode("eu-index-1");
+        currentNode.killProcess(currentNode.getDisks());
+        GatewayNode gateway = SimulatedCluster.listGateways(cluster.listNodes(SizedRegion.NAME))
+                .getFirst();
+
+        assertThat(cluster.awaitResult(gateway.readIndex(Workload.MAIN_INDEX, FreshnessDemand.NONE)))
+                .containsInstanceOf(ReadResult.Success.class);
+    }
+
+    @Test
+    void doesNotSlowWritesForAPausedSecondCopy() {
+        runLoad(700, 3);
+        cluster.getNode("eu-index-2").getProcess().pause();
+
+        assertThat(runLoad(700, 3)).isGreaterThan(0.95 * 700);
     }
 
     private void setRates(Function<SimulatedNode, Throughput> resource, int unitsPerSecond) {
