@@ -9,9 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes for as long as it is open. */
 final class DataDirectory implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+
     /** Covers the components of every CBOR record in the directory, including those appended to an older log file. */
     private static final FormatVersion FORMAT_VERSION = new FormatVersion(1, 2);
 
@@ -42,19 +46,29 @@ final class DataDirectory implements AutoCloseable {
                 throw new IllegalStateException("data directory " + path + " is in use by another process");
             }
             StateFile<Owner> ownerFile = new StateFile<>(disk, "node.owner", FORMAT_VERSION, Owner.class);
-            Optional<Owner> recordedOwner = ownerFile.readValue();
+            Optional<Owner> recordedOwner = readOwner(ownerFile);
             if (recordedOwner.isPresent() && !recordedOwner.get().equals(owner)) {
                 throw new IllegalStateException(
                         "data directory " + path + " belongs to " + recordedOwner.get() + ", not to " + owner);
             }
             // The current version makes an older build refuse the directory, whose new components it would ignore.
-            if (!ownerFile.hasCurrentVersion()) {
+            if (recordedOwner.isEmpty() || !ownerFile.hasCurrentVersion()) {
                 ownerFile.writeValue(owner);
             }
             return new DataDirectory(lockFile);
         } catch (IOException | RuntimeException e) {
             lockFile.close();
             throw e;
+        }
+    }
+
+    /** A corrupt file counts as a missing one. Each role still compares the history of its data with the cluster's. */
+    private static Optional<Owner> readOwner(StateFile<Owner> ownerFile) {
+        try {
+            return ownerFile.readValue();
+        } catch (StateFile.CorruptFileException e) {
+            LOG.error("{}; writing it again for this node", e.getMessage());
+            return Optional.empty();
         }
     }
 

@@ -93,7 +93,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
         storage.setSegmentWarmer(searchService::warmSegments);
         diskExecutor.execute(() -> {
             try {
-                WarmUp.warmUpNode(directory.resolve("warm-up"), searchService);
+                WarmUp.warmUpNode(directory.resolve("warm-up"), searchService::warmUpSearch);
             } finally {
                 warmedUp.complete(null);
             }

@@ -10,7 +10,6 @@ import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
 import dev.tidemark.index.runtime.IndexMetrics;
 import dev.tidemark.index.search.ShardSearchRequest;
-import dev.tidemark.index.search.ShardSearchService;
 import dev.tidemark.index.store.ShardStorage;
 import dev.tidemark.index.store.ShardWriter;
 import dev.tidemark.index.view.ShardView;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,8 +46,8 @@ final class WarmUp {
 
     private WarmUp() {}
 
-    /** Uses and deletes {@code directory}. An I/O error, such as a full disk, only ends the warm-up early. */
-    static void warmUpNode(Path directory, ShardSearchService searchService) {
+    /** Uses and deletes {@code directory}. A failure, such as a full disk or a timeout after a pause, only ends the warm-up. */
+    static void warmUpNode(Path directory, BiConsumer<ShardSearchRequest, ShardView> searcher) {
         long startNanos = System.nanoTime();
         Layout layout = Layouts.parseLayout(Json.MAPPER.readTree(DEFINITION), null, Settings.DEFAULTS);
         LuceneNodeStorage node =
@@ -55,16 +55,17 @@ final class WarmUp {
         try {
             try (ShardStorage storage = node.openShard(SHARD, layout, _ -> {})) {
                 storage.loadCommits();
-                exerciseShard(storage, layout, searchService);
+                exerciseShard(storage, layout, searcher);
             }
             IOUtils.rm(directory);
             LOG.info("The warm-up took {} ms", (System.nanoTime() - startNanos) / 1_000_000);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | InternalError e) {
             LOG.warn("The warm-up in {} has failed: {}", directory, e.toString());
         }
     }
 
-    private static void exerciseShard(ShardStorage storage, Layout layout, ShardSearchService searchService)
+    private static void exerciseShard(
+            ShardStorage storage, Layout layout, BiConsumer<ShardSearchRequest, ShardView> searcher)
             throws IOException {
         try (ShardWriter writer = storage.openWriter(null)) {
             for (int seqNo = 1; seqNo <= REFRESH_COUNT * DOCUMENTS_PER_REFRESH; seqNo++) {
@@ -77,18 +78,17 @@ final class WarmUp {
                 if (seqNo % DOCUMENTS_PER_REFRESH == 0) {
                     searchSnapshot(
                             new SnapshotView(SHARD, layout, (LuceneSnapshot) writer.openSnapshot(), Runnable::run),
-                            searchService);
+                            searcher);
                 }
             }
         }
     }
 
-    private static void searchSnapshot(ShardView view, ShardSearchService searchService) {
+    private static void searchSnapshot(ShardView view, BiConsumer<ShardSearchRequest, ShardView> searcher) {
         try (view) {
             for (String search : SEARCHES) {
                 byte[] body = search.getBytes(StandardCharsets.UTF_8);
-                searchService.warmUpSearch(
-                        new ShardSearchRequest(0, 0, "warm-up", List.of(SHARD), body, 0, false), view);
+                searcher.accept(new ShardSearchRequest(0, 0, "warm-up", List.of(SHARD), body, 0, false), view);
             }
         }
     }

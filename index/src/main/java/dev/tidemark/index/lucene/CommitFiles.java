@@ -90,7 +90,7 @@ final class CommitFiles {
         return byteCount;
     }
 
-    private static void verifyChecksum(IndexInput file) throws IOException {
+    static void verifyChecksum(IndexInput file) throws IOException {
         // This call rejects a file that is too short for a footer.
         CodecUtil.retrieveChecksum(file);
         file.seek(0);

@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FilterDirectory;
 import org.apache.lucene.store.IOContext;
@@ -21,11 +22,17 @@ final class VerifyingDirectory extends FilterDirectory {
     @Override
     public IndexInput openInput(String name, IOContext context) throws IOException {
         IndexInput input = in.openInput(name, context);
-        // Lucene checks the footer of a file that it reads once. A temporary file exists only during a flush or merge.
-        if (context.hints().contains(ReadOnceHint.INSTANCE) || name.endsWith(".tmp")) {
-            return input;
-        }
         try {
+            // These two are parsed to list the files to verify. A corrupt length in them could exhaust the heap.
+            if (name.startsWith(IndexFileNames.SEGMENTS) || name.endsWith(".si")) {
+                CommitFiles.verifyChecksum(input);
+                input.seek(0);
+            }
+            // Lucene checks the footer of a file that it reads once. A temporary file exists only during a flush or
+            // merge.
+            if (context.hints().contains(ReadOnceHint.INSTANCE) || name.endsWith(".tmp")) {
+                return input;
+            }
             return new VerifyingInput(input, new BlockChecksums(input, epoch), 0);
         } catch (IOException | RuntimeException | InternalError e) {
             IOUtils.closeWhileHandlingException(input);

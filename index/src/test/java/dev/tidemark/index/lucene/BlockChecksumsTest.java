@@ -30,10 +30,13 @@ import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
+import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockChecksumsTest {
     private static final int WORD_COUNT = 10;
@@ -68,6 +71,25 @@ class BlockChecksumsTest {
     @AfterEach
     void closeDirectory() throws IOException {
         directory.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"segments_1", "_0.si"})
+    void verifiesTheListOfSegmentsBeforeParsingIt(String name) throws IOException {
+        byte[] maxStringLength = {-1, -1, -1, -1, 7};
+        byte[] original = Files.readAllBytes(path.resolve(name));
+        for (int offset = 0; offset + maxStringLength.length <= original.length; offset++) {
+            byte[] corrupt = original.clone();
+            System.arraycopy(maxStringLength, 0, corrupt, offset, maxStringLength.length);
+            Files.write(path.resolve(name), corrupt);
+            if (!Arrays.equals(corrupt, original)) {
+                assertThatThrownBy(() -> CommitFiles.listLuceneFiles(directory))
+                        .isInstanceOf(CorruptIndexException.class)
+                        .hasMessageContaining(name)
+                        .satisfies(failure ->
+                                assertThat(Throwables.getStackTrace(failure)).doesNotContain("OutOfMemoryError"));
+            }
+        }
     }
 
     @Test
