@@ -45,10 +45,11 @@ public final class RegionStatusPoller {
                 .startPolling();
     }
 
-    /** Returns the latest status, unless it is older than one second. */
+    /** Returns the latest status, unless it is older than one second, times {@code timer_scale}. */
     public Optional<RegionStatus> findStatus() {
         return Optional.ofNullable(latest)
-                .filter(polled -> context.loop().getNanoTime() - polled.nanoTime() < MAX_AGE.toNanos())
+                .filter(polled -> context.loop().getNanoTime() - polled.nanoTime()
+                        < context.loop().scaleTimeout(MAX_AGE.toNanos()))
                 .map(PolledStatus::status);
     }
 

@@ -73,6 +73,10 @@ final class SimulatedRegion {
     private long receivedTickNumber = 1;
 
     SimulatedRegion(long seed) {
+        this(new Simulation(seed));
+    }
+
+    SimulatedRegion(Simulation simulation) {
         List<NodeSpec> nodes = new ArrayList<>();
         RELAYS.forEach(name -> nodes.add(createNode(name, Role.RELAY)));
         INDEX_NODES.forEach(name -> nodes.add(createNode(name, Role.INDEX)));
@@ -80,7 +84,7 @@ final class SimulatedRegion {
         LEAF_RELAYS.forEach(name -> nodes.add(createNode(name, Role.RELAY)));
         Topology topology = new Topology("us", nodes);
         catalog = new Catalog(1, homeHistory, topology, List.of(createIndex(1, 1)), Settings.DEFAULTS);
-        simulation = new Simulation(seed);
+        this.simulation = simulation;
         network = new SimulatedNetwork(simulation, topology);
         simulation.createLoop().schedulePeriodically(Duration.ofMillis(100), () -> {
             receivedTickNumber = connected ? getCommittedTick().number() : receivedTickNumber;

@@ -32,6 +32,7 @@ public final class HealthRoutes {
     private static final long MAX_GREEN_LAG_MS = 3_000;
 
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final Set<String> PARAMETERS =
             Route.addParameters(HomeCalls.TIMEOUT_PARAMETERS, "wait_for_status", "level");
     private static final ShardHealth NO_SHARDS = new ShardHealth(0, 0, 0, 0, 0);
@@ -91,14 +92,26 @@ public final class HealthRoutes {
             return CompletableFuture.completedFuture(Health.ofRed("no relay of the region answers"));
         }
         return waiter.fetchReadPoint()
-                .thenApply(point -> assessReplicas(point, status, indexName))
+                .thenCompose(point -> assessShards(point, status, indexName))
                 .exceptionally(failure ->
                         Health.ofRed(RestResponse.toApiException(failure).getReason()));
     }
 
-    private Health assessReplicas(ReadPoint point, RegionStatus status, @Nullable String indexName) {
+    /** The status may be older than {@code point}, and omits readers, so a read confirms that a shard cannot answer. */
+    private CompletableFuture<Health> assessShards(ReadPoint point, RegionStatus status, @Nullable String indexName) {
         List<IndexMetadata> indexes = RegionWaiter.selectIndexes(point.catalog(), indexName);
         ShardHealth shards = ShardHealth.countReplicas(indexes, status);
+        CompletableFuture<Boolean> available = shards.isAvailable()
+                ? CompletableFuture.completedFuture(true)
+                : reader.probeShards(indexName)
+                        .applyToEither(
+                                context.loop().createDelay(PROBE_TIMEOUT).thenApply(_ -> false), answered -> answered);
+        return available.thenApply(answered ->
+                assessReplicas(point, status, indexes, answered ? shards.withAllShardsAvailable() : shards));
+    }
+
+    private Health assessReplicas(
+            ReadPoint point, RegionStatus status, List<IndexMetadata> indexes, ShardHealth shards) {
         List<String> problems = new ArrayList<>();
         if (!shards.isAvailable()) {
             problems.add((shards.shardCount() - shards.availableShardCount()) + " shards have no replica that answers");
@@ -106,9 +119,10 @@ public final class HealthRoutes {
         if (shards.currentCount() < shards.getReplicaCount()) {
             problems.add((shards.getReplicaCount() - shards.currentCount()) + " replicas are not current");
         }
-        long maxLagTicks =
-                Duration.ofMillis(MAX_GREEN_LAG_MS).dividedBy(context.settings().get(CoreSettings.TICK_INTERVAL));
-        int unprotectedCount = ShardHealth.countShardsWithoutStandby(indexes, status, maxLagTicks);
+        int unprotectedCount = ShardHealth.countShardsWithoutStandby(
+                indexes,
+                status,
+                ShardHealth.countTicks(MAX_GREEN_LAG_MS, context.settings().get(CoreSettings.TICK_INTERVAL)));
         if (unprotectedCount > 0) {
             problems.add(unprotectedCount + " shards have no second copy that could take over within "
                     + MAX_GREEN_LAG_MS + "ms");

@@ -5,7 +5,10 @@ import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,25 +30,26 @@ public record ShardHealth(
         int currentCount = 0;
         int reportedCount = 0;
         int placedCount = 0;
+        // A replica that has moved answers until its new holders do.
+        Set<ShardId> answeringShards = status.replicas().values().stream()
+                .flatMap(List::stream)
+                .filter(replica -> replica.heldTicks().contains(status.point())
+                        || (replica.getNewestHeldSeqNo() < status.point().seqNo()
+                                && isNearPoint(replica, status, MAX_REPORT_DELAY_TICKS)))
+                .map(ReplicaStatus::shard)
+                .collect(Collectors.toSet());
         for (IndexMetadata index : indexes) {
             Generation generation = index.getActiveGeneration(status.region());
             for (ShardId shard : index.listShards(generation)) {
                 List<String> nodes = generation.listReplicaNodes(status.region(), shard.shardNumber());
                 List<ReplicaStatus> reported =
                         streamReplicas(shard, nodes, status).toList();
-                List<ReplicaStatus> serving = reported.stream()
-                        .filter(replica -> replica.state() != ReplicaStatus.State.FAILED
+                shardCount++;
+                availableShardCount += answeringShards.contains(shard) ? 1 : 0;
+                currentCount += (int) reported.stream()
+                        .filter(replica -> isNearPoint(replica, status, 0)
                                 && replica.getNewestHeldSeqNo()
                                         >= status.point().seqNo())
-                        .toList();
-                shardCount++;
-                availableShardCount += !serving.isEmpty()
-                                || reported.stream()
-                                        .anyMatch(replica -> isNearPoint(replica, status, MAX_REPORT_DELAY_TICKS))
-                        ? 1
-                        : 0;
-                currentCount += (int) serving.stream()
-                        .filter(replica -> replica.state() == ReplicaStatus.State.FOLLOWING)
                         .count();
                 reportedCount += reported.size();
                 placedCount += nodes.size();
@@ -57,6 +61,11 @@ public record ShardHealth(
                 currentCount,
                 reportedCount - currentCount,
                 placedCount - reportedCount);
+    }
+
+    /** A {@code tickInterval} below 1 ms, such as 0, counts as 1 ms. */
+    public static long countTicks(long durationMillis, Duration tickInterval) {
+        return durationMillis / Math.max(1, tickInterval.toMillis());
     }
 
     /** Counts the shards with several copies, of which only one is within {@code maxLagTicks} of the read point. */
@@ -84,7 +93,12 @@ public record ShardHealth(
     private static boolean isNearPoint(ReplicaStatus replica, RegionStatus status, long maxLagTicks) {
         return replica.state() == ReplicaStatus.State.FOLLOWING
                 && !replica.heldTicks().isEmpty()
+                && replica.heldTicks().getFirst().seqNo() <= status.point().seqNo()
                 && replica.heldTicks().getLast().number() >= status.point().number() - maxLagTicks;
+    }
+
+    public ShardHealth withAllShardsAvailable() {
+        return new ShardHealth(shardCount, shardCount, currentCount, recoveringCount, missingCount);
     }
 
     public boolean isAvailable() {

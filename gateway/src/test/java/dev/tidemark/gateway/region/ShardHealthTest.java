@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.Tick;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,31 +20,63 @@ class ShardHealthTest {
     private static final Tick POINT = new Tick(1_000, 100, 1);
 
     @ParameterizedTest
-    @CsvSource({"first second, 70, 0", "first second, 69, 1", "first unreported, 100, 1", "first, 1, 0"})
+    @CsvSource({
+        "first second, 70, 0",
+        "first second, 69, 1",
+        "first unreported, 100, 1",
+        "first, 1, 0",
+        "first second, 500, 1"
+    })
     void countsShardsWhoseSecondCopyIsTooFarBehind(String placedNodes, int secondTickNumber, int expectedCount) {
+        RegionStatus status = createStatus(Map.of(
+                "first",
+                createReplicas(POINT),
+                "second",
+                createReplicas(new Tick(10L * secondTickNumber, secondTickNumber, 1))));
+
+        assertThat(ShardHealth.countShardsWithoutStandby(createIndexes(placedNodes), status, 30))
+                .isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first, 100, 1, 1", "first, 96, 1, 0", "first, 95, 0, 0", "first, 500, 0, 0", "former, 100, 1, 0"})
+    void countsAShardAsAvailableIfAnyNodeCanAnswerAtThePoint(
+            String holder, int tickNumber, int expectedAvailableCount, int expectedCurrentCount) {
+        RegionStatus status = createStatus(Map.of(holder, createReplicas(new Tick(10L * tickNumber, tickNumber, 1))));
+
+        ShardHealth health = ShardHealth.countReplicas(createIndexes("first"), status);
+
+        assertThat(health.availableShardCount()).isEqualTo(expectedAvailableCount);
+        assertThat(health.currentCount()).isEqualTo(expectedCurrentCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 30", "0, 3000"})
+    void countsTheTicksOfADuration(int tickIntervalMillis, int expectedCount) {
+        assertThat(ShardHealth.countTicks(3_000, Duration.ofMillis(tickIntervalMillis)))
+                .isEqualTo(expectedCount);
+    }
+
+    private static List<IndexMetadata> createIndexes(String placedNodes) {
         Generation generation = new Generation(
                 1,
                 1,
                 new Layout(1, 1, false, "{}", "{}"),
                 Generation.Source.HOME,
                 Map.of("eu", List.of(List.of(placedNodes.split(" ")))));
-        IndexMetadata index = new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null);
-        RegionStatus status = new RegionStatus(
+        return List.of(new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null));
+    }
+
+    private static RegionStatus createStatus(Map<String, List<ReplicaStatus>> replicas) {
+        return new RegionStatus(
                 "eu",
                 "relay",
                 POINT,
                 0L,
                 Map.of(),
                 new LinkStatus(null, null, List.of(), 0, 0, 0, 0, false),
-                Map.of(
-                        "first",
-                        createReplicas(POINT),
-                        "second",
-                        createReplicas(new Tick(10L * secondTickNumber, secondTickNumber, 1))),
+                replicas,
                 List.of());
-
-        assertThat(ShardHealth.countShardsWithoutStandby(List.of(index), status, 30))
-                .isEqualTo(expectedCount);
     }
 
     private static List<ReplicaStatus> createReplicas(Tick tick) {

@@ -27,6 +27,10 @@ final class CopyQuotas {
         }
     }
 
+    double getLargestShare() {
+        return shares.values().stream().reduce(0.0, Math::max);
+    }
+
     int getMinimum(String node) {
         return (int) Math.floor(shares.getOrDefault(node, 0.0));
     }

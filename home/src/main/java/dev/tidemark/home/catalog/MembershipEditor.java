@@ -22,6 +22,8 @@ import java.util.function.Predicate;
 
 /** The transitions that change members or placement, with the conventions of {@link CatalogEditor}. */
 public final class MembershipEditor {
+    private static final double ROUNDING_TOLERANCE = 1e-9;
+
     private static final int MAX_NODE_COUNT = 4_096;
 
     private final CatalogEditor editor;
@@ -136,7 +138,7 @@ public final class MembershipEditor {
         for (String region : next.topology().listRegions()) {
             int count = computeReplicasPerNode(next, region);
             if (count > maxCount && count > computeReplicasPerNode(catalog, region)) {
-                throw ApiException.illegalArgument("each index node of region [" + region + "] would hold up to "
+                throw ApiException.illegalArgument("an index node of region [" + region + "] would hold up to "
                         + count + " replicas, more than [" + HomeSettings.MAX_REPLICAS_PER_NODE.key() + "] of "
                         + maxCount);
             }
@@ -183,15 +185,22 @@ public final class MembershipEditor {
     }
 
     private int computeReplicasPerNode(Catalog source, String region) {
-        int nodeCount = source.topology().listActiveNodes(region, Role.INDEX).size();
+        List<String> nodes = source.topology().listActiveNodes(region, Role.INDEX);
+        NodeLoads loads = new NodeLoads(source.topology(), region);
         CatalogEditor sourceEditor = new CatalogEditor(source, editor.seqNo(), editor.replicaCountsByRegion());
-        int replicaCount = source.indexes().stream()
+        // The node with the highest weight has the largest share of every generation.
+        double replicaCount = source.indexes().stream()
                 .flatMap(index -> index.listHeldGenerations(region).stream())
                 .map(Generation::layout)
-                .mapToInt(layout ->
-                        layout.shardCount() * ShardBalancer.countCopies(sourceEditor, region, layout, nodeCount))
+                .mapToDouble(layout -> new CopyQuotas(
+                                nodes,
+                                loads,
+                                layout.shardCount(),
+                                layout.shardCount()
+                                        * ShardBalancer.countCopies(sourceEditor, region, layout, nodes.size()))
+                        .getLargestShare())
                 .sum();
-        return Math.ceilDiv(replicaCount, Math.max(1, nodeCount));
+        return (int) Math.ceil(replicaCount - ROUNDING_TOLERANCE);
     }
 
     private NodeState getState(String node) {

@@ -369,6 +369,15 @@ class MembershipTest {
                 .hasMessageContaining("would hold up to 6 replicas");
     }
 
+    @Test
+    void refusesAWeightThatOverloadsAnIndexNode() {
+        createIndex("items", 9, 0);
+        NodeSpec node = TOPOLOGY.getNode("eu-1").withWeight(1_000);
+
+        assertThatThrownBy(() -> change(editor -> editor.checkReplicasPerNode(editor.addNodes(List.of(node)), 4)))
+                .hasMessageContaining("would hold up to 8 replicas");
+    }
+
     private void reconcileFully() {
         for (int step = 0; step < 200; step++) {
             VotingSet votingSet = catalog.topology().getVotingSet("eu");
