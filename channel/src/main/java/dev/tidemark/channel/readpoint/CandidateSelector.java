@@ -101,6 +101,7 @@ final class CandidateSelector {
                         (tick.seqNo() < registerTick.seqNo() ? point : registerTick).catalogSeqNo())
                 .or(() -> catalogs.apply(point.catalogSeqNo()));
         boolean held = catalog.indexes().isEmpty();
+        boolean allLost = true;
         for (IndexMetadata index : catalog.indexes()) {
             Generation generation = index.getActiveGeneration(region);
             boolean switching = pointCatalog
@@ -115,8 +116,13 @@ final class CandidateSelector {
                 return vote;
             }
             held |= vote == Vote.HOLDS;
+            allLost &= vote == Vote.LOST;
         }
-        return held ? Vote.HOLDS : Vote.ABSTAINS;
+        boolean deletesLastServedIndex = allLost
+                && pointCatalog.stream()
+                        .flatMap(served -> served.indexes().stream())
+                        .anyMatch(index -> catalog.findIndex(index.id()).isEmpty());
+        return held || deletesLastServedIndex ? Vote.HOLDS : Vote.ABSTAINS;
     }
 
     private Vote collectShardVote(

@@ -194,6 +194,14 @@ class CandidateSelectorTest {
         assertThat(selectTickNumber(10)).contains(4L);
     }
 
+    @Test
+    void passesTheDeletionOfAnIndexAlthoughEveryOtherIndexIsLost() {
+        Optional<Catalog> afterDeletion = findCatalog(1);
+        reportOtherIndex(POINT);
+        catalogs = seqNo -> seqNo == 1 ? findCatalog(1) : afterDeletion;
+        assertThat(selectTickNumber(CUTOVER)).contains(CUTOVER);
+    }
+
     private void assertWaitsForReturnTimeout(Runnable reporter) {
         Duration interval = Duration.ofMillis(500);
         for (long remaining = ReplicaTable.RETURN_TIMEOUT.dividedBy(interval); remaining >= 0; remaining--) {

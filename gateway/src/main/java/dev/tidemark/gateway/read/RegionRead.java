@@ -53,6 +53,7 @@ final class RegionRead<T> {
     private final CompletableFuture<ReadResult<T>> result = new CompletableFuture<>();
     private final long arrivalNanos;
     private State state = State.BACKING_OFF;
+    private boolean lastAttempt;
 
     /** Runs from the first of consecutive failures, so that a long first attempt does not use it up. */
     private @Nullable Long deadlineNanos;
@@ -100,7 +101,8 @@ final class RegionRead<T> {
         }
         enterState(State.RUNNING);
         awaitFuture(
-                CompletableFuture.<ReadSession>completedFuture(session).thenCompose(operation),
+                CompletableFuture.<ReadSession>completedFuture(lastAttempt ? new LastAttemptSession(session) : session)
+                        .thenCompose(operation),
                 value -> {
                     // The lag has grown while the operation ran, so the demand is checked against the reported value.
                     ReadPoint point = executor.describePoint(session);
@@ -129,12 +131,15 @@ final class RegionRead<T> {
     private void handleOperationFailure(ReadPoint point, Throwable failure) {
         if (failure instanceof ApiException error) {
             finishRead(new ReadResult.Failure<>(point, error));
-        } else if (!(failure instanceof ReplicaUnavailableException)) {
+        } else if (!(failure instanceof ReplicaUnavailableException unavailable)) {
             failRead(failure);
-        } else if (!tryBackOffUntilDeadline()) {
-            String reason = "no replica can answer at watermark " + point.tick().seqNo() + ": " + failure.getMessage();
+        } else if (lastAttempt) {
             finishRead(new ReadResult.Failure<>(
-                    point, new ApiException(503, "no_shard_available_action_exception", reason)));
+                    point, unavailable.toApiException(point.tick().seqNo())));
+        } else if (!tryBackOffUntilDeadline()) {
+            lastAttempt = true;
+            enterState(State.BACKING_OFF);
+            requestPoint();
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
@@ -12,11 +13,12 @@ import dev.tidemark.index.search.JsonOutput;
 import dev.tidemark.index.search.ShardGetRequest;
 import dev.tidemark.index.search.SourceFilter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -29,14 +31,37 @@ final class DocumentLookup {
     private record DocumentKey(long indexId, String id) {}
 
     private final ReadSession session;
-    private final Map<DocumentKey, Put> documents = new HashMap<>();
+    private final Map<DocumentKey, Put> documents = new ConcurrentHashMap<>();
+    private final Map<String, ApiException> errorsByIndexName = new ConcurrentHashMap<>();
 
     private DocumentLookup(ReadSession session) {
         this.session = session;
     }
 
-    /** Looks up the items whose index exists. */
+    /** Looks up the items whose index exists. Of several indexes, one that fails does so only for its own items. */
     static CompletableFuture<DocumentLookup> lookUpDocuments(ReadSession session, List<Item> items) {
+        DocumentLookup lookup = new DocumentLookup(session);
+        Map<String, List<Item>> itemsByIndexName = items.stream().collect(Collectors.groupingBy(Item::indexName));
+        if (itemsByIndexName.size() == 1) {
+            return lookup.fetchDocuments(items).thenApply(_ -> lookup);
+        }
+        return CompletableFuture.allOf(itemsByIndexName.values().stream()
+                        .map(lookup::fetchDocumentsOrError)
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> lookup);
+    }
+
+    private CompletableFuture<Void> fetchDocumentsOrError(List<Item> items) {
+        return fetchDocuments(items).exceptionallyCompose(failure -> {
+            if (Futures.unwrapFailure(failure) instanceof ApiException error && error.getStatus() == 503) {
+                errorsByIndexName.put(items.getFirst().indexName(), error);
+                return CompletableFuture.allOf();
+            }
+            return CompletableFuture.failedFuture(failure);
+        });
+    }
+
+    private CompletableFuture<Void> fetchDocuments(List<Item> items) {
         Map<ShardId, List<String>> idsByShard = new LinkedHashMap<>();
         for (Item item : items) {
             session.getCatalog().findIndex(item.indexName()).ifPresent(index -> {
@@ -58,14 +83,10 @@ final class DocumentLookup {
                                         .map(shard -> new ShardGetRequest.ShardIds(
                                                 shard, idsByShard.getOrDefault(shard, List.of())))
                                         .toList()))
-                .thenApply(responses -> {
-                    DocumentLookup lookup = new DocumentLookup(session);
-                    responses.forEach(node -> node.response()
-                            .documents()
-                            .forEach(document -> lookup.documents.put(
-                                    new DocumentKey(document.indexId(), document.id()), document)));
-                    return lookup;
-                });
+                .thenAccept(responses -> responses.forEach(node -> node.response()
+                        .documents()
+                        .forEach(document ->
+                                documents.put(new DocumentKey(document.indexId(), document.id()), document))));
     }
 
     /** Returns the item's document, or null; throws the API's 404 if its index does not exist. */
@@ -81,6 +102,11 @@ final class DocumentLookup {
         generator.writeStringProperty("_index", item.indexName()).writeStringProperty("_id", item.id());
         if (session.getCatalog().findIndex(item.indexName()).isEmpty()) {
             ResponseWriter.writeError(ApiException.indexNotFound(item.indexName()), generator);
+            return;
+        }
+        ApiException error = errorsByIndexName.get(item.indexName());
+        if (error != null) {
+            ResponseWriter.writeError(error, generator);
             return;
         }
         Put document = findDocument(item);
