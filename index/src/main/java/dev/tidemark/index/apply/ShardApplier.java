@@ -72,6 +72,7 @@ public final class ShardApplier {
     private @Nullable Long tickArrivalNanos;
 
     private boolean stepRunning;
+    private boolean paused;
     private boolean progressSnapshotRequested;
 
     /**
@@ -116,6 +117,19 @@ public final class ShardApplier {
         return dispatchedSeqNo;
     }
 
+    /** While {@code paused}, no further batch is applied, and the stream stops when its credit is used up. */
+    public void setPaused(boolean paused) {
+        boolean resumes = this.paused && !paused;
+        this.paused = paused;
+        if (resumes) {
+            runNextStep();
+        }
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
     public boolean isAtGap() {
         return subscription.isAtGap();
     }
@@ -145,7 +159,7 @@ public final class ShardApplier {
     }
 
     private void runNextStep() {
-        if (stepRunning || !scope.isOpen()) {
+        if (stepRunning || paused || !scope.isOpen()) {
             return;
         }
         List<Batch> batches = queue.takeStep(owner.getPointSeqNo());

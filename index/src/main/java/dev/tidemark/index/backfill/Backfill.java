@@ -33,7 +33,7 @@ public final class Backfill {
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
     private static final int FAILURES_PER_WARNING = 500;
 
-    /** Above this count of recent ids, the chunks that need them are requested again at a later mark. */
+    /** Above this count of recent ids, the requested range is reduced. */
     private static final int MAX_RECENT_IDS = 100_000;
 
     /** What all backfills of a node share. */
@@ -74,6 +74,10 @@ public final class Backfill {
     private long prunedSeqNo;
     private boolean indexing;
     private int windowSize;
+
+    /** Keeps a reduced range from growing back at once. The requests that were dropped still occupy the source. */
+    private int windowLimit = Integer.MAX_VALUE;
+
     private long failureCount;
 
     /** With {@code startsEmpty}, {@code writer} has no documents. */
@@ -133,16 +137,35 @@ public final class Backfill {
         this.appliedSeqNo = seqNo;
         this.history = history;
         acceptChunks();
-        if (writer.getRecentIdCount() > MAX_RECENT_IDS) {
-            slices.removeIf(slice -> !slice.accepted);
-            requestSlices();
-        }
         pruneRecentIds();
+        if (writer.getRecentIdCount() > MAX_RECENT_IDS) {
+            halveRequestedRange();
+        }
+    }
+
+    /** Drops the later half of the slices that are not accepted, or of the range of the only one. The earliest request stays valid. */
+    private void halveRequestedRange() {
+        int pendingCount =
+                (int) slices.stream().filter(slice -> !slice.accepted).count();
+        if (pendingCount == 0) {
+            return;
+        }
+        slices.subList(slices.size() - pendingCount / 2, slices.size()).clear();
+        Slice last = slices.getLast();
+        if (pendingCount == 1 && last.chunk == null) {
+            last.range = new HashRange(last.range.start(), last.range.end() - last.range.getWidth() / 2);
+        }
+        windowLimit = slices.size();
+        writer.retainRecentIds(new HashRange(slices.getFirst().range.start(), last.range.end()));
+    }
+
+    private int getWindowSize() {
+        return Math.min(windowSize, windowLimit);
     }
 
     private void requestSlices() {
         for (PendingRange pending : progress.pendingRanges()) {
-            while (slices.size() < windowSize) {
+            while (slices.size() < getWindowSize()) {
                 long start = slices.isEmpty()
                         ? pending.range().start()
                         : slices.getLast().range.end();
@@ -211,7 +234,7 @@ public final class Backfill {
             slices.subList(index, slices.size()).clear();
             return;
         }
-        if (slices.size() >= 2 * windowSize) {
+        if (slices.size() >= 2 * getWindowSize()) {
             slices.removeLast();
         }
         slices.add(index, remainder);
@@ -251,6 +274,9 @@ public final class Backfill {
     private void advanceCursor(BackfillChunk chunk, int documentCount) {
         indexing = false;
         slices.removeFirst();
+        if (windowLimit < windowSize && writer.getRecentIdCount() < MAX_RECENT_IDS / 4) {
+            windowLimit++;
+        }
         progress = progress.advanceCursor(chunk.range(), chunk.mark(), documentCount);
         sizer.recordIndexedChunk(chunk.range().getWidth(), documentCount);
         environment.metrics().backfilledDocuments().increment(documentCount);
@@ -264,7 +290,7 @@ public final class Backfill {
     private void pruneRecentIds() {
         long minimumMark = appliedSeqNo;
         for (Slice slice : slices) {
-            minimumMark = Math.min(minimumMark, slice.minimumMark);
+            minimumMark = Math.min(minimumMark, slice.chunk == null ? slice.minimumMark : slice.chunk.mark());
         }
         if (minimumMark > prunedSeqNo) {
             prunedSeqNo = minimumMark;

@@ -91,6 +91,11 @@ final class BackfillWriter {
         recentSeqNos.values().removeIf(seqNo -> seqNo <= minimumMark);
     }
 
+    /** Forgets the live records outside {@code requestedRange}. A later request has a minimum mark past them. */
+    void retainRecentIds(HashRange requestedRange) {
+        recentSeqNos.keySet().removeIf(id -> !requestedRange.contains(HashRange.hashId(id)));
+    }
+
     private Object getLock(DocumentRecord record) {
         return locks[Math.floorMod(record.id().hashCode(), LOCK_COUNT)];
     }

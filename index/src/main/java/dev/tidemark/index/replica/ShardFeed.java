@@ -143,11 +143,12 @@ final class ShardFeed implements ShardApplier.Owner {
         if (phase instanceof Copying(CommitCopy copy)) {
             copy.setPaused(paused);
         }
+        if (phase instanceof Streaming(ShardApplier applier)) {
+            // A backfill keeps its subscription, because only home has the tombstones of a gap.
+            applier.setPaused(paused && applier.getBackfill() != null);
+        }
         if (paused) {
-            // A backfill keeps what it has copied, and continues as after a gap.
-            if (phase instanceof Streaming(ShardApplier applier) && applier.getBackfill() != null) {
-                suspendApplier(applier, 0);
-            }
+            findBackfill().ifPresent(backfill -> backfill.setWindowSize(0));
         } else if (phase instanceof Waiting(long sinceNanos)) {
             planRestore(region, sinceNanos, budget);
         } else if (phase instanceof Copying(CommitCopy copy)) {
@@ -234,6 +235,7 @@ final class ShardFeed implements ShardApplier.Owner {
         return switch (phase) {
             case Waiting _ -> headSeqNo;
             case Copying(CommitCopy copy) -> copy.findReplaySeqNo().orElse(headSeqNo);
+            case Streaming(ShardApplier applier) when applier.isPaused() -> headSeqNo;
             case Opening _, Streaming _ ->
                 findPosition()
                         .map(position -> commitManager.findOldestSeqNo(Math.max(

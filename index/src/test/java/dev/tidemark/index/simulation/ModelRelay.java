@@ -37,6 +37,7 @@ final class ModelRelay {
     private final ModelHome home;
     private final NavigableMap<Long, Long> holeEndsByStart = new TreeMap<>();
     private long headSeqNo;
+    long retainedPositionCount = 100;
     private long retainedFromSeqNo;
     Tick point = Tick.ZERO;
     boolean connected = true;
@@ -75,7 +76,7 @@ final class ModelRelay {
                 .mapToLong(ReplicaStatus::replayFloorSeqNo)
                 .min()
                 .orElse(0);
-        long retentionSeqNo = getLatestTick().seqNo() - 100;
+        long retentionSeqNo = getLatestTick().seqNo() - retainedPositionCount;
         retainedFromSeqNo = Math.max(retainedFromSeqNo, Math.min(floorSeqNo, retentionSeqNo));
     }
 

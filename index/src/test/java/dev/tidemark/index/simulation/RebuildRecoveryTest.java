@@ -109,6 +109,13 @@ class RebuildRecoveryTest extends RecoveryFixture {
     }
 
     @Test
+    void localRebuildSendsNoRequestHomeAfterAPauseWithinRetention() {
+        region.relay.retainedPositionCount = 10_000;
+        rebuildYieldsANearlyFullDiskToTheActiveGeneration(DiskPressure.LOW_SPACE);
+        assertThat(region.homeRequests).isEmpty();
+    }
+
+    @Test
     void pausedCopyReleasesItsFilesIfTheDiskStaysLowOnSpace() throws IOException {
         beginRebuildWithPausedShard();
         VolatileStorage storage = region.processes.get("b").storage();
