@@ -85,9 +85,9 @@ class SearchParametersTest {
     /** The analyzer emits "red" twice at one position, so the phrase is twice as frequent as "shoes". */
     @Test
     void keepsTheBestHitsOfAPhraseOnceItsFieldIsCached() throws IOException {
-        List<String> sources = IntStream.rangeClosed(1, 4000)
+        List<String> sources = IntStream.rangeClosed(1, 20_000)
                 .mapToObj(id ->
-                        id == 2000 ? "{'title': 'red shoes'}" : "{'title': 'red shoes with white laces in a box'}")
+                        id == 12_000 ? "{'title': 'red shoes'}" : "{'title': 'red shoes with white laces in a box'}")
                 .toList();
         try (SmallIndex shoes = new SmallIndex("""
                 {'settings': {'number_of_shards': 1, 'analysis': {'analyzer': {'stems':
@@ -102,7 +102,7 @@ class SearchParametersTest {
                     .atMost(Duration.ofSeconds(30))
                     .until(() -> !shoes.searchIds(query).isEmpty() && cachedBytes.value() > 0);
             for (int i = 0; i < 200; i++) {
-                assertThat(shoes.searchIds(query)).startsWith(2000);
+                assertThat(shoes.searchIds(query)).startsWith(12_000);
             }
         }
     }
