@@ -40,7 +40,9 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -103,8 +105,11 @@ class GatewayRoleTest implements HomeClient, RegionReader {
 
     @BeforeEach
     void startGateway() throws IOException {
-        RoleContext simulated =
-                new SimulatedNetwork(new Simulation(1), TOPOLOGY).startRole("eu-1", Role.GATEWAY, Settings.DEFAULTS);
+        connectGateway(
+                new SimulatedNetwork(new Simulation(1), TOPOLOGY).startRole("eu-1", Role.GATEWAY, Settings.DEFAULTS));
+    }
+
+    private void connectGateway(RoleContext simulated) throws IOException {
         context = new RoleContext(
                 simulated.node(),
                 simulated.membership(),
@@ -183,6 +188,34 @@ class GatewayRoleTest implements HomeClient, RegionReader {
             assertThat(item.required("status").asInt()).isEqualTo(id <= 2_000 ? 201 : id <= 4_000 ? 503 : 429);
             assertThat(item.path("_seq_no").asInt(0)).isEqualTo(id <= 2_000 ? id : 0);
         }
+    }
+
+    @Test
+    void reservesTheNamesAndErrorsThatABulkResponseRepeats() throws Exception {
+        connection.close();
+        gateway.close();
+        String ratio =
+                String.format(Locale.ROOT, "%.9f", 4e6 / context.getHeapBudget().heapBytes());
+        RoleContext simulated = new SimulatedNetwork(new Simulation(1), TOPOLOGY)
+                .startRole("eu-1", Role.GATEWAY, new Settings(Map.of("http.memory_ratio", ratio)));
+        connectGateway(simulated);
+
+        connection.sendRequest("POST /" + "a".repeat(2_000) + "/_bulk", formatBulk(2_000));
+        assertThat(connection.readResponse().parseJson().path("status").asInt(200))
+                .isEqualTo(413);
+
+        connection.sendRequest("POST /items/_bulk", formatBulk(1_000));
+        List<WriteResult> results = new ArrayList<>(Collections.nCopies(
+                1_000,
+                WriteResult.ofFailure(
+                        ApiException.illegalArgument("x".repeat(10_000)).toError())));
+        results.set(0, new WriteResult(WriteResult.Outcome.CREATED, 1, 1, null));
+        homeCalls.take().response().complete(new WriteResponse(results, TIMESTAMP));
+
+        JsonNode items = connection.readResponse().parseJson().required("items");
+        assertThat(items.requiredAt("/0/index/status").asInt()).isEqualTo(201);
+        assertThat(items.requiredAt("/999/index/status").asInt()).isEqualTo(400);
+        assertThat(items.requiredAt("/999/index/error/reason").asString()).contains("http.memory_ratio");
     }
 
     @Test

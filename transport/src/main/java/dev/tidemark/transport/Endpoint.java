@@ -20,7 +20,8 @@ public interface Endpoint {
     /**
      * Sends {@code request}; the response returns on the same lane and route. The future completes on an I/O thread.
      * It fails with the handler's {@code ApiException} (status 500 for any other exception), or with {@link
-     * CallException} after {@code timeout} or as soon as the connection to the first hop is lost.
+     * CallException} after {@code timeout}, or as soon as the connection to the first hop is lost or a full queue
+     * drops the response.
      */
     <R> CompletableFuture<R> call(Address destination, Lane lane, Request<R> request, Duration timeout);
 

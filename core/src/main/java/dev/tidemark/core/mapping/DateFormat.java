@@ -15,6 +15,7 @@ public final class DateFormat {
     private static final int STEPS_PER_ALTERNATIVE = 200;
     static final String DEFAULT_NAME = "strict_date_optional_time||epoch_millis";
     private static final int MAX_OPTIONAL_SECTION_COUNT = 256;
+    private static final int MAX_LENGTH = 1024;
     public static final DateFormat DEFAULT = parseFormat(DEFAULT_NAME);
 
     private final String format;
@@ -43,6 +44,9 @@ public final class DateFormat {
         if (format.chars().filter(character -> character == '[').count() > MAX_OPTIONAL_SECTION_COUNT) {
             throw new IllegalArgumentException(
                     "a date [format] has more than " + MAX_OPTIONAL_SECTION_COUNT + " optional sections");
+        }
+        if (format.length() > MAX_LENGTH) {
+            throw new IllegalArgumentException("a date [format] has more than " + MAX_LENGTH + " characters");
         }
         // The prefix 8 selected java.time patterns in Elasticsearch 6.
         return parseFormat(format.startsWith("8") ? format.substring(1) : format, Layout.CURRENT_INDEXING_VERSION);

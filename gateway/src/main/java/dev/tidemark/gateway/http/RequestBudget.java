@@ -56,8 +56,10 @@ final class RequestBudget {
         private long reservedBytes;
         private boolean released;
 
+        /** A {@code byteCount} that is not positive releases memory, and is never refused. */
         synchronized void reserveBytes(long byteCount) {
-            if (released) {
+            if (released || byteCount <= 0) {
+                setBytes(reservedBytes + byteCount);
                 return;
             }
             try {

@@ -29,14 +29,19 @@ record LastAttemptSession(ReadSession delegate) implements ReadSession {
 
     @Override
     public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
-            List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
-        return convertFailure(delegate.scatter(shards, laterRound, requestFactory));
+            List<ShardId> shards,
+            boolean laterRound,
+            Function<List<ShardId>, Request<R>> requestFactory,
+            RoundLimits<R> limits) {
+        return convertFailure(delegate.scatter(shards, laterRound, requestFactory, limits));
     }
 
     @Override
     public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
-            List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
-        return convertFailure(delegate.callNodes(requests, replacementFactory));
+            List<NodeRequest<R>> requests,
+            Function<List<ShardId>, Request<R>> replacementFactory,
+            RoundLimits<R> limits) {
+        return convertFailure(delegate.callNodes(requests, replacementFactory, limits));
     }
 
     private <T> CompletableFuture<T> convertFailure(CompletableFuture<T> responses) {

@@ -31,12 +31,23 @@ public interface ReadSession {
      * @param laterRound whether index nodes have already worked for this read, which the gateway then does not refuse
      */
     <R> CompletableFuture<List<NodeResponse<R>>> scatter(
-            List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory);
+            List<ShardId> shards,
+            boolean laterRound,
+            Function<List<ShardId>, Request<R>> requestFactory,
+            RoundLimits<R> limits);
+
+    /** For requests with small responses. Only the timeout of a call applies. */
+    default <R> CompletableFuture<List<NodeResponse<R>>> scatter(
+            List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
+        return scatter(shards, laterRound, requestFactory, RoundLimits.createUnlimited());
+    }
 
     /**
      * Sends a later round to nodes that have answered. If one fails or is slow, other replicas of its shards get the
      * requests of {@code replacementFactory}.
      */
     <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
-            List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory);
+            List<NodeRequest<R>> requests,
+            Function<List<ShardId>, Request<R>> replacementFactory,
+            RoundLimits<R> limits);
 }

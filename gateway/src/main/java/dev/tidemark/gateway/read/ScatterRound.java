@@ -10,8 +10,11 @@ import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -71,11 +74,17 @@ final class ScatterRound<R> {
     private final Function<List<ShardId>, Request<R>> replacementFactory;
     private final CompletableFuture<List<NodeResponse<R>>> result = new CompletableFuture<>();
     private final List<Call> calls;
+    private final RoundLimits<R> limits;
+
+    /** Cleared at the end, so that a call that outlasts the round keeps no response reachable. */
+    private final Map<Object, BiConsumer<R, Throwable>> handlersByCall = new ConcurrentHashMap<>(4);
 
     ScatterRound(
             ScatterSession session,
             List<ReplicaRouter.Assignment> assignments,
-            Function<List<ShardId>, Request<R>> replacementFactory) {
+            Function<List<ShardId>, Request<R>> replacementFactory,
+            RoundLimits<R> limits) {
+        this.limits = limits;
         this.session = session;
         this.replacementFactory = replacementFactory;
         context = session.context();
@@ -87,6 +96,7 @@ final class ScatterRound<R> {
         for (int index = 0; index < calls.size(); index++) {
             sendCall(calls.get(index), firstRequests.apply(index));
         }
+        result.whenComplete((_, _) -> handlersByCall.clear());
         session.hedgeTimer().watchRound(this);
         return result;
     }
@@ -107,13 +117,34 @@ final class ScatterRound<R> {
     }
 
     private void sendCall(Call call, Request<R> request) {
-        session.sendRequest(call.node, request).whenComplete((response, failure) -> {
-            synchronized (this) {
-                call.response = response;
-                call.failure = failure == null ? null : classifyFailure(call.node, failure);
-            }
-            advanceCalls();
-        });
+        Object key = new Object();
+        Map<Object, BiConsumer<R, Throwable>> handlers = handlersByCall;
+        handlers.put(key, (response, failure) -> recordOutcome(call, response, failure));
+        session.sendRequest(call.node, request)
+                .whenComplete((response, failure) ->
+                        handlers.getOrDefault(key, (_, _) -> {}).accept(response, failure));
+    }
+
+    private void recordOutcome(Call call, R response, @Nullable Throwable failure) {
+        if (failure == null && !passesLimit(() -> limits.reserveResponse(response))) {
+            return;
+        }
+        synchronized (this) {
+            call.response = response;
+            call.failure = failure == null ? null : classifyFailure(call.node, failure);
+        }
+        advanceCalls();
+    }
+
+    /** Fails the round if {@code check} throws. */
+    private boolean passesLimit(Runnable check) {
+        try {
+            check.run();
+            return true;
+        } catch (ApiException e) {
+            result.completeExceptionally(e);
+            return false;
+        }
     }
 
     /** Returns an {@link ApiException} for the client, unless another read point or a later attempt may succeed. */
@@ -128,7 +159,7 @@ final class ScatterRound<R> {
 
     /** Runs after each response or failure, and periodically while the round is overdue. */
     void advanceCalls() {
-        if (result.isDone()) {
+        if (result.isDone() || !passesLimit(limits::checkDeadline)) {
             return;
         }
         Evaluation evaluation = new Evaluation();

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.read;
 
 import dev.tidemark.channel.readpoint.ObservedPoint;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -10,6 +11,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.gateway.read.ReadSession.NodeRequest;
 import dev.tidemark.gateway.read.ReadSession.NodeResponse;
 import dev.tidemark.transport.Address;
+import dev.tidemark.transport.CallException;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
 import dev.tidemark.transport.RoleContext;
@@ -48,7 +50,10 @@ record ScatterSession(
 
     @Override
     public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
-            List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
+            List<ShardId> shards,
+            boolean laterRound,
+            Function<List<ShardId>, Request<R>> requestFactory,
+            RoundLimits<R> limits) {
         if (shards.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
@@ -66,7 +71,8 @@ record ScatterSession(
                                 + "] is overloaded with searches, and no other replica has room"));
             }
         }
-        CompletableFuture<List<NodeResponse<R>>> responses = new ScatterRound<>(this, assignments, requestFactory)
+        CompletableFuture<List<NodeResponse<R>>> responses = new ScatterRound<>(
+                        this, assignments, requestFactory, limits)
                 .start(index -> requestFactory.apply(assignments.get(index).shards()));
         if (!laterRound) {
             responses = responses.thenApply(answers -> {
@@ -83,14 +89,16 @@ record ScatterSession(
 
     @Override
     public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
-            List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
+            List<NodeRequest<R>> requests,
+            Function<List<ShardId>, Request<R>> replacementFactory,
+            RoundLimits<R> limits) {
         List<ReplicaRouter.Assignment> assignments = requests.stream()
                 .map(request -> new ReplicaRouter.Assignment(router.getLoad(request.node()), request.shards()))
                 .toList();
         return ReadMetrics.timeFuture(
                 context.loop(),
                 metrics.laterRound(),
-                new ScatterRound<>(this, assignments, replacementFactory)
+                new ScatterRound<>(this, assignments, replacementFactory, limits)
                         .start(index -> requests.get(index).request()));
     }
 
@@ -99,6 +107,11 @@ record ScatterSession(
         node.startCall(startNanos);
         return context.endpoint()
                 .call(new Address(node.getName(), Role.INDEX), Lane.REQUEST, request, CALL_TIMEOUT)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Futures.unwrapFailure(failure) instanceof CallException lost && lost.isResponseDropped()
+                                ? ApiException.rejected(
+                                        "node [" + node.getName() + "] is overloaded: " + lost.getMessage())
+                                : failure))
                 .whenComplete((_, failure) -> {
                     long nowNanos = context.loop().getNanoTime();
                     node.finishCall(startNanos, nowNanos, NodeLoad.classifyOutcome(failure));

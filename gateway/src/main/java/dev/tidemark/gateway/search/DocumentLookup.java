@@ -30,17 +30,22 @@ final class DocumentLookup {
 
     private record DocumentKey(long indexId, String id) {}
 
+    /** For the record, the headers of its arrays and its entry in {@link #documents}. */
+    private static final long OVERHEAD_BYTES_PER_DOCUMENT = 160;
+
+    private final ReadTask task;
     private final ReadSession session;
     private final Map<DocumentKey, Put> documents = new ConcurrentHashMap<>();
     private final Map<String, ApiException> errorsByIndexName = new ConcurrentHashMap<>();
 
-    private DocumentLookup(ReadSession session) {
+    private DocumentLookup(ReadTask task, ReadSession session) {
+        this.task = task;
         this.session = session;
     }
 
     /** Looks up the items whose index exists. Of several indexes, one that fails does so only for its own items. */
-    static CompletableFuture<DocumentLookup> lookUpDocuments(ReadSession session, List<Item> items) {
-        DocumentLookup lookup = new DocumentLookup(session);
+    static CompletableFuture<DocumentLookup> lookUpDocuments(ReadTask task, ReadSession session, List<Item> items) {
+        DocumentLookup lookup = new DocumentLookup(task, session);
         Map<String, List<Item>> itemsByIndexName = items.stream().collect(Collectors.groupingBy(Item::indexName));
         if (itemsByIndexName.size() == 1) {
             return lookup.fetchDocuments(items).thenApply(_ -> lookup);
@@ -82,7 +87,8 @@ final class DocumentLookup {
                                 shards.stream()
                                         .map(shard -> new ShardGetRequest.ShardIds(
                                                 shard, idsByShard.getOrDefault(shard, List.of())))
-                                        .toList()))
+                                        .toList()),
+                        task.startOperation(task.getMaxTimeout(), DocumentLookup::estimateHeapBytes))
                 .thenAccept(responses -> responses.forEach(node -> node.response()
                         .documents()
                         .forEach(document ->
@@ -98,6 +104,7 @@ final class DocumentLookup {
 
     /** Writes the properties of the item's result. */
     void writeItem(Item item, JsonOutput output) {
+        task.checkDeadline();
         JsonGenerator generator = output.getGenerator();
         generator.writeStringProperty("_index", item.indexName()).writeStringProperty("_id", item.id());
         if (session.getCatalog().findIndex(item.indexName()).isEmpty()) {
@@ -119,10 +126,21 @@ final class DocumentLookup {
                 .writeNumberProperty("_seq_no", document.seqNo())
                 .writeNumberProperty("_primary_term", 1)
                 .writeBooleanProperty("found", true);
-        item.source().writeSource(new BytesRef(document.source()), getSchema(item), output);
+        item.source().writeSource(new BytesRef(document.source()), getSchema(item), output, task::checkDeadline);
     }
 
-    Schema getSchema(Item item) {
+    byte[] filterSource(Item item, Put document) {
+        return item.source().filterSource(document.source(), getSchema(item), task::checkDeadline);
+    }
+
+    private static long estimateHeapBytes(ShardGetRequest.FoundDocuments found) {
+        return found.documents().stream()
+                .mapToLong(
+                        document -> OVERHEAD_BYTES_PER_DOCUMENT + document.id().length() + document.source().length)
+                .sum();
+    }
+
+    private Schema getSchema(Item item) {
         return Schema.of(session.getActiveGeneration(session.getCatalog().getIndex(item.indexName()))
                 .layout());
     }

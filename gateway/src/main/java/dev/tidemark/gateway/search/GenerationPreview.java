@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadSession;
+import dev.tidemark.gateway.read.RoundLimits;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Map;
@@ -65,14 +66,19 @@ record GenerationPreview(String indexName, String region, int publicNumber) {
 
         @Override
         public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
-                List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
-            return session.scatter(shards, laterRound, requestFactory);
+                List<ShardId> shards,
+                boolean laterRound,
+                Function<List<ShardId>, Request<R>> requestFactory,
+                RoundLimits<R> limits) {
+            return session.scatter(shards, laterRound, requestFactory, limits);
         }
 
         @Override
         public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
-                List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
-            return session.callNodes(requests, replacementFactory);
+                List<NodeRequest<R>> requests,
+                Function<List<ShardId>, Request<R>> replacementFactory,
+                RoundLimits<R> limits) {
+            return session.callNodes(requests, replacementFactory, limits);
         }
     }
 }

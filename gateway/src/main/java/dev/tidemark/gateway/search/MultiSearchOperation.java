@@ -30,6 +30,8 @@ final class MultiSearchOperation {
      * search queues full fails by itself with 429.
      */
     CompletableFuture<ResponseWriter> executeSearches() {
+        // An item must not time out because another item's unavailable index made the request repeat.
+        task.restartTimeouts();
         List<CompletableFuture<ResponseWriter>> items =
                 searches.stream().map(this::executeItem).toList();
         return CompletableFuture.allOf(items.toArray(CompletableFuture<?>[]::new))

@@ -16,6 +16,7 @@ import dev.tidemark.gateway.read.FreshnessDemand;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.ReplicaUnavailableException;
+import dev.tidemark.gateway.read.RoundLimits;
 import dev.tidemark.index.search.PointInTimeRequest;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.Lane;
@@ -275,7 +276,10 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
 
         @Override
         public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
-                List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
+                List<ShardId> shards,
+                boolean laterRound,
+                Function<List<ShardId>, Request<R>> requestFactory,
+                RoundLimits<R> limits) {
             return callNodes(
                     shards.stream()
                             .collect(Collectors.groupingBy(shard -> Objects.requireNonNull(holders.get(shard))))
@@ -284,13 +288,16 @@ record PointInTime(String indexName, long indexId, int generation, long watermar
                             .map(node -> new NodeRequest<>(
                                     node.getKey(), node.getValue(), requestFactory.apply(node.getValue())))
                             .toList(),
-                    requestFactory);
+                    requestFactory,
+                    limits);
         }
 
         @Override
         public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
-                List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
-            return current.callNodes(requests, replacementFactory);
+                List<NodeRequest<R>> requests,
+                Function<List<ShardId>, Request<R>> replacementFactory,
+                RoundLimits<R> limits) {
+            return current.callNodes(requests, replacementFactory, limits);
         }
     }
 }

@@ -284,7 +284,7 @@ public final class ReadOperations {
             byte[] body,
             FreshnessDemand demand,
             LongConsumer memoryReserver) {
-        return executeRead(demand, memoryReserver, selectExecutor(body), () -> {
+        return executeRead(demand, memoryReserver, workers, () -> {
             List<Search> searches = ReadRequests.parseMultiSearch(indexName, parameters, body);
             return new Read(
                     searches.getFirst().indexName(),
@@ -361,7 +361,7 @@ public final class ReadOperations {
                 }
                 return (point, _) -> new ReadResponse(
                         200,
-                        item.source().filterSource(document.source(), lookup.getSchema(item)),
+                        lookup.filterSource(item, document),
                         point,
                         ResponseWriter.findGeneration(point, indexName));
             });
@@ -401,7 +401,7 @@ public final class ReadOperations {
     private static Read createLookupRead(List<Item> items, Function<DocumentLookup, ResponseWriter> renderer) {
         return new Read(items.getFirst().indexName(), (task, session) -> {
             items.forEach(item -> task.checkSourceAccess(item.source()));
-            return DocumentLookup.lookUpDocuments(session, items).thenApply(renderer);
+            return DocumentLookup.lookUpDocuments(task, session, items).thenApply(renderer);
         });
     }
 
@@ -412,7 +412,8 @@ public final class ReadOperations {
     /** {@code executor} starts each attempt and renders the response, which for a lookup includes its source filter. */
     private CompletableFuture<ReadResponse> executeRead(
             FreshnessDemand demand, LongConsumer memoryReserver, Executor executor, Supplier<Read> parser) {
-        ReadTask task = new ReadTask(context.loop(), repeatCounter, workers, memoryReserver, roleSupplier);
+        ReadTask task =
+                new ReadTask(context.loop(), repeatCounter, workers, memoryReserver, roleSupplier, limits.timeout());
         Read read;
         try {
             read = parser.get();
@@ -422,7 +423,12 @@ public final class ReadOperations {
         CompletableFuture<ReadResult<ResponseWriter>> result = regionReader.read(
                 demand,
                 session -> CompletableFuture.completedFuture(session)
-                        .thenComposeAsync(_ -> read.attempt().apply(task, session), executor));
+                        .thenComposeAsync(
+                                _ -> {
+                                    task.startAttempt();
+                                    return read.attempt().apply(task, session);
+                                },
+                                executor));
         CompletableFuture<ReadResponse> response = result.thenApplyAsync(
                 outcome -> switch (outcome) {
                     case ReadResult.Success<ResponseWriter> success ->
@@ -433,7 +439,9 @@ public final class ReadOperations {
                 },
                 executor);
         response.whenComplete((_, _) -> {
-            if (response.isCancelled() && result.cancel(false)) {
+            task.releaseResponses();
+            if (response.isCancelled() || task.hasAbandonedCalls()) {
+                result.cancel(false);
                 cancelTask(task);
             }
         });

@@ -5,11 +5,17 @@ import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.index.search.SourceFilter;
 import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What all attempts and items of one client request share. Thread-safe. */
 final class ReadTask {
@@ -21,6 +27,10 @@ final class ReadTask {
     private final LongConsumer memoryReserver;
     private final Supplier<Access> roleSupplier;
     private final long startNanos;
+    private final Duration maxTimeout;
+    private final Queue<OperationLimits<?>> operations = new ConcurrentLinkedQueue<>();
+    private volatile @Nullable Long timeoutStartNanos;
+    private volatile boolean callsAbandoned;
     private volatile boolean cancelled;
     private volatile boolean laterRoundFailed;
 
@@ -29,7 +39,9 @@ final class ReadTask {
             Counter repeatCounter,
             Executor workers,
             LongConsumer memoryReserver,
-            Supplier<Access> roleSupplier) {
+            Supplier<Access> roleSupplier,
+            Duration maxTimeout) {
+        this.maxTimeout = maxTimeout;
         this.roleSupplier = roleSupplier;
         this.workers = workers;
         this.memoryReserver = memoryReserver;
@@ -43,9 +55,14 @@ final class ReadTask {
         return workers;
     }
 
-    /** Counts heap that the request is about to use against the gateway's budget, or throws status 413 or 429. */
+    /** Counts heap that the request is about to use against the gateway's budget, or throws status 413 or 429. A negative count releases it. */
     void reserveMemory(long byteCount) {
-        memoryReserver.accept(byteCount);
+        try {
+            memoryReserver.accept(byteCount);
+        } catch (ApiException e) {
+            callsAbandoned = true;
+            throw e;
+        }
     }
 
     /** Throws status 403 if {@code filter} returns fields that the mapping hides from the request's role. */
@@ -92,9 +109,59 @@ final class ReadTask {
         cancelled = true;
     }
 
-    void throwIfCancelled() {
+    /** Timeouts start with the first attempt, so that they exclude the wait for a fresh read point. */
+    void startAttempt() {
+        if (timeoutStartNanos == null) {
+            restartTimeouts();
+        }
+        releaseResponses();
+    }
+
+    void restartTimeouts() {
+        timeoutStartNanos = clock.getNanoTime();
+    }
+
+    <R> OperationLimits<R> startOperation(Duration timeout, ToLongFunction<R> sizeEstimator) {
+        OperationLimits<R> operation = new OperationLimits<>(this, timeout, sizeEstimator);
+        operations.add(operation);
+        return operation;
+    }
+
+    /** Releases the memory of the nodes' responses, once they are rendered or their attempt is discarded. */
+    void releaseResponses() {
+        for (OperationLimits<?> operation = operations.poll(); operation != null; operation = operations.poll()) {
+            operation.retainBytes(0);
+        }
+    }
+
+    /** Returns whether a limit of the gateway has ended an operation, on which index nodes may still work. */
+    boolean hasAbandonedCalls() {
+        return callsAbandoned;
+    }
+
+    Duration getMaxTimeout() {
+        return maxTimeout;
+    }
+
+    void checkDeadline() {
+        checkDeadline(maxTimeout);
+    }
+
+    /** Returns the time that is left of {@code requestedTimeout}. Throws if none is, or if the request is cancelled. */
+    Duration checkDeadline(Duration requestedTimeout) {
         if (cancelled) {
             throw new ApiException(400, "task_cancelled_exception", "the search was cancelled");
         }
+        Duration timeout = requestedTimeout.compareTo(maxTimeout) < 0 ? requestedTimeout : maxTimeout;
+        Duration remaining = timeout.minusNanos(clock.getNanoTime() - Objects.requireNonNull(timeoutStartNanos));
+        if (!remaining.isPositive()) {
+            callsAbandoned = true;
+            throw new ApiException(
+                    504,
+                    "timeout_exception",
+                    "the search exceeded its timeout of " + timeout.toMillis()
+                            + " ms, and partial results are not returned");
+        }
+        return remaining;
     }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.gateway.search;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
+import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
@@ -45,6 +46,7 @@ final class SearchOperation {
     private final SearchDefinition definition;
     private final List<ShardId> shards;
     private final String concreteIndexName;
+    private final OperationLimits<ShardSearchResponse> roundLimits;
 
     /** {@code responseByteCount} is shared by the searches of one response, and is bounded by the fetch limit. */
     SearchOperation(
@@ -54,6 +56,11 @@ final class SearchOperation {
         this.task = task;
         this.session = session;
         this.limits = limits;
+        roundLimits = task.startOperation(
+                SearchDefinition.readTimeout(
+                        new JsonObjectReader(search.body(), "search", "parsing_exception"), limits),
+                ShardSearchResponse::estimateHeapBytes);
+        roundLimits.checkDeadline();
         IndexMetadata index = session.getCatalog().getIndex(search.indexName());
         Generation generation = session.getActiveGeneration(index);
         definition = SearchDefinition.parseSearch(
@@ -72,12 +79,21 @@ final class SearchOperation {
     }
 
     CompletableFuture<ResponseWriter> executeSearch() {
-        return searchShards(task.hasLaterRoundFailed());
+        return searchShards(task.hasLaterRoundFailed()).whenComplete((_, failure) -> {
+            if (failure != null) {
+                releaseResponses();
+            }
+        });
+    }
+
+    /** Reports that the result is no longer used. */
+    void releaseResponses() {
+        roundLimits.retainBytes(0);
     }
 
     private CompletableFuture<ResponseWriter> searchShards(boolean exhaustive) {
-        task.throwIfCancelled();
-        return session.scatter(shards, exhaustive, nodeShards -> createRequest(nodeShards, exhaustive))
+        roundLimits.checkDeadline();
+        return session.scatter(shards, exhaustive, nodeShards -> createRequest(nodeShards, exhaustive), roundLimits)
                 .thenComposeAsync(
                         responses -> mergeResponses(responses, exhaustive),
                         definition.aggregations().isEmpty() ? Runnable::run : task.getWorkers());
@@ -115,10 +131,11 @@ final class SearchOperation {
             return CompletableFuture.completedFuture(createWriter(
                     new MergedResult(page.getHitCount(), page.getMaxScore(), page.getJsons(), aggregations)));
         }
-        task.throwIfCancelled();
+        roundLimits.checkDeadline();
         return watchLaterRound(session.callNodes(
                         page.listFetches(nodeShards -> createRequest(nodeShards, true)),
-                        nodeShards -> createRequest(nodeShards, true)))
+                        nodeShards -> createRequest(nodeShards, true),
+                        roundLimits))
                 .thenCompose(responses -> {
                     responses.forEach(node -> page.addFetchedHits(node.response()));
                     if (page.isComplete()) {
@@ -149,7 +166,7 @@ final class SearchOperation {
     private byte @Nullable [] renderAggregations(List<ShardSearchResponse> responses) {
         limits.checkFetchBytes(responseByteCount.get());
         ReservingOutput output = new ReservingOutput(byteCount -> {
-            task.throwIfCancelled();
+            roundLimits.checkDeadline();
             limits.checkFetchBytes(responseByteCount.addAndGet(byteCount));
             task.reserveMemory(byteCount * ReservingOutput.HEAP_BYTES_PER_BYTE);
         });
@@ -173,6 +190,7 @@ final class SearchOperation {
         long byteCount =
                 result.hits().stream().mapToLong(hit -> hit.length + 1L).sum();
         limits.checkFetchBytes(responseByteCount.addAndGet(byteCount));
+        roundLimits.retainBytes(byteCount);
         return ResponseWriter.createObjectWriter(200, search.indexName(), output -> {
             JsonGenerator generator = output.getGenerator();
             if (search.shape() == Shape.COUNT) {

@@ -1,6 +1,5 @@
 package dev.tidemark.gateway.search;
 
-import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.catalog.IndexMetadata;
@@ -31,12 +30,7 @@ import tools.jackson.databind.util.RawValue;
 
 /** Runs the searches from which one response is composed, at one read point. Their bytes count against its limits. */
 record SubSearches(
-        Search parent,
-        ReadTask task,
-        ReadSession session,
-        SearchLimits limits,
-        AtomicLong responseByteCount,
-        long startMillis) {
+        Search parent, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) {
     /** An upper bound for a JSON tree of a response, in which keys are shared. */
     private static final int HEAP_BYTES_PER_BYTE = 16;
 
@@ -44,26 +38,13 @@ record SubSearches(
     private static final ObjectReader RESPONSE_READER =
             Json.MAPPER.reader().without(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
-    /** The timeout starts now, so that it excludes the wait for a fresh read point. */
-    SubSearches(Search parent, ReadTask task, ReadSession session, SearchLimits limits, AtomicLong responseByteCount) {
-        this(parent, task, session, limits, responseByteCount, task.getElapsedMillis());
-    }
-
     Schema getSchema() {
         return Schema.of(session.getActiveGeneration(getIndex()).layout());
     }
 
     /** All reads share the timeout of the client's search. */
-    private long getRemainingMillis() {
-        Duration requested = SearchDefinition.readTimeout(
-                new JsonObjectReader(parent.body(), "search", "parsing_exception"), limits);
-        long timeoutMillis = Math.min(requested.toMillis(), limits.timeout().toMillis());
-        long remainingMillis = timeoutMillis - (task.getElapsedMillis() - startMillis);
-        if (remainingMillis <= 0) {
-            throw new ApiException(
-                    504, "timeout_exception", "the search exceeded its timeout of " + timeoutMillis + " ms");
-        }
-        return remainingMillis;
+    private Duration getTimeout() {
+        return SearchDefinition.readTimeout(new JsonObjectReader(parent.body(), "search", "parsing_exception"), limits);
     }
 
     private IndexMetadata getIndex() {
@@ -95,17 +76,20 @@ record SubSearches(
         if (parent.totalAsInteger() && !body.has("track_total_hits")) {
             body.put("track_total_hits", true);
         }
-        byte[] json = Json.MAPPER.writeValueAsBytes(body.put("timeout", getRemainingMillis() + "ms"));
+        byte[] json =
+                Json.MAPPER.writeValueAsBytes(body.put("timeout", getTimeout().toMillis() + "ms"));
         memoryReserver.accept(json.length);
         Search search =
                 new Search(parent.indexName(), body, json, parent.shape(), parent.typedKeys(), parent.totalAsInteger());
-        return new SearchOperation(search, task, session, limits, fetchedByteCount)
+        SearchOperation operation = new SearchOperation(search, task, session, limits, fetchedByteCount);
+        return operation
                 .executeSearch()
                 .thenApplyAsync(
                         writer -> {
                             byte[] response = JsonOutput.writeObject(
                                     ((ResponseWriter.ObjectWriter) writer).content(),
                                     length -> memoryReserver.accept(length * HEAP_BYTES_PER_BYTE));
+                            operation.releaseResponses();
                             try (JsonParser parser = RESPONSE_READER.createParser(response)) {
                                 parser.nextToken();
                                 return readObject(parser, response);
@@ -118,6 +102,7 @@ record SubSearches(
     CompletableFuture<List<JsonNode>> inspectShards(@Nullable String explainedId, JsonNode body) {
         List<ShardId> shards = getIndex().listShards(session.getActiveGeneration(getIndex()));
         byte[] json = Json.MAPPER.writeValueAsBytes(body);
+        long remainingMillis = task.checkDeadline(getTimeout()).toMillis();
         return session.scatter(
                         explainedId == null
                                 ? shards
@@ -131,7 +116,8 @@ record SubSearches(
                                 explainedId,
                                 json,
                                 task.getNowMillis(),
-                                getRemainingMillis()))
+                                remainingMillis),
+                        task.<ShardInspectRequest.Result>startOperation(getTimeout(), result -> result.json().length))
                 .thenApplyAsync(
                         responses -> responses.stream()
                                 .flatMap(node -> {

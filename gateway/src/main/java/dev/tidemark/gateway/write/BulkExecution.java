@@ -2,11 +2,14 @@ package dev.tidemark.gateway.write;
 
 import dev.tidemark.core.ApiError;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.gateway.config.GatewaySettings;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteResult;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -21,6 +24,9 @@ final class BulkExecution {
     private static final WriteResult NOT_SENT = WriteResult.ofFailure(ApiException.rejected(
                     "the item was not executed, because home did not accept or confirm an earlier item of the bulk")
             .toError());
+
+    private static final String OMITTED_REASON =
+            "the reason is omitted: the gateway is at [" + GatewaySettings.MEMORY_RATIO.key() + "]";
 
     private final RestRequest request;
     private final List<WriteItem> items;
@@ -68,10 +74,32 @@ final class BulkExecution {
                 .sendOperations(subBatch, options)
                 .thenComposeAsync(
                         subBatchResults -> {
-                            addResults(subBatchEnd, subBatchResults);
+                            addResults(subBatchEnd, reserveErrors(subBatchResults));
                             return sendRemainingItems();
                         },
                         subBatchEnd == items.size() && subBatchEnd <= MAX_INLINE_ITEMS ? Runnable::run : workers);
+    }
+
+    /** Other items may be saved, so the bulk cannot fail any more. Errors that do not fit keep only their status and type. */
+    private List<WriteResult> reserveErrors(List<WriteResult> subBatchResults) {
+        try {
+            request.reserveMemory(subBatchResults.stream()
+                    .mapToLong(result -> BulkMemory.estimateErrorBytes(result.error()))
+                    .sum());
+            return subBatchResults;
+        } catch (ApiException _) {
+            Map<ApiError, WriteResult> sharedResults = new HashMap<>();
+            return subBatchResults.stream()
+                    .map(result -> {
+                        ApiError error = result.error();
+                        return error == null
+                                ? result
+                                : sharedResults.computeIfAbsent(
+                                        new ApiError(error.status(), error.type(), OMITTED_REASON),
+                                        WriteResult::ofFailure);
+                    })
+                    .toList();
+        }
     }
 
     private void addResults(int subBatchEnd, List<WriteResult> subBatchResults) {

@@ -18,10 +18,7 @@ import tools.jackson.core.JsonToken;
  * action's name: then it is unknown whether a source line follows, and the whole request is refused unexecuted.
  */
 final class BulkParser {
-    /** An estimate of the heap that one item needs for its objects and its part of the response. */
-    private static final int ITEM_MEMORY_BYTES = 384;
-
-    private static final int ITEMS_PER_RESERVATION = 128;
+    private static final int RESERVATION_BYTES = 48 * 1024;
     private static final int MAX_ACTION_LINE_BYTES = 64 * 1024;
     private static final Map<String, WriteOperation.Type> ACTIONS = Map.of(
             "index",
@@ -51,11 +48,9 @@ final class BulkParser {
 
     private List<WriteItem> parseItems(WriteItemBuilder.Limits limits, LongConsumer memory) {
         List<WriteItem> items = new ArrayList<>();
+        long spareBytes = 0;
         boolean hasLine = lines.advanceToNonBlankLine();
         while (hasLine) {
-            if (items.size() % ITEMS_PER_RESERVATION == 0) {
-                memory.accept((long) ITEMS_PER_RESERVATION * ITEM_MEMORY_BYTES);
-            }
             int actionLineNumber = lines.getLineNumber();
             WriteItemBuilder item = parseActionLine();
             hasLine = lines.advanceToNonBlankLine();
@@ -67,6 +62,12 @@ final class BulkParser {
                     hasSource
                             ? item.buildItem(lines.getStart(), lines.getEnd(), limits)
                             : item.buildItem(0, 0, limits));
+            spareBytes -= BulkMemory.estimateItemBytes(items.getLast());
+            if (spareBytes < 0) {
+                long byteCount = Math.max(RESERVATION_BYTES, -spareBytes);
+                memory.accept(byteCount);
+                spareBytes += byteCount;
+            }
             hasLine = hasSource ? lines.advanceToNonBlankLine() : hasLine;
         }
         if (items.isEmpty()) {

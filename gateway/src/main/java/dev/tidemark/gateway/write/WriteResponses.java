@@ -4,9 +4,13 @@ import dev.tidemark.core.ApiError;
 import dev.tidemark.core.Json;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.home.api.WriteResult;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.util.ByteArrayBuilder;
 
@@ -14,6 +18,9 @@ import tools.jackson.core.util.ByteArrayBuilder;
 final class WriteResponses {
     private static final String ONE_SHARD = "{\"total\":1,\"successful\":1,\"failed\":0}";
     private static final String NO_SHARD = "{\"total\":0,\"successful\":0,\"failed\":0}";
+
+    /** A larger response is measured first, because a growing buffer and its final copy take twice its size. */
+    private static final int MAX_BUFFERED_ITEM_COUNT = 10_000;
 
     private WriteResponses() {}
 
@@ -42,7 +49,35 @@ final class WriteResponses {
 
     static RestResponse formatBulkResults(
             List<WriteItem> items, List<WriteResult> results, boolean forcedRefresh, long tookMs) {
-        ByteArrayBuilder output = new ByteArrayBuilder(Math.min(items.size(), 512) * 200);
+        Consumer<OutputStream> writer = output -> writeBulkResults(output, items, results, forcedRefresh, tookMs);
+        if (items.size() <= MAX_BUFFERED_ITEM_COUNT && results.stream().allMatch(result -> result.error() == null)) {
+            ByteArrayBuilder output = new ByteArrayBuilder(Math.min(items.size(), 512) * 200);
+            writer.accept(output);
+            return RestResponse.ofJson(200, output.toByteArray());
+        }
+        LengthCounter counter = new LengthCounter();
+        writer.accept(counter);
+        byte[] body = new byte[Math.toIntExact(counter.byteCount)];
+        writer.accept(new ByteBufOutputStream(Unpooled.wrappedBuffer(body).clear()));
+        return RestResponse.ofJson(200, body);
+    }
+
+    private static final class LengthCounter extends OutputStream {
+        long byteCount;
+
+        @Override
+        public void write(int value) {
+            byteCount++;
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            byteCount += length;
+        }
+    }
+
+    private static void writeBulkResults(
+            OutputStream output, List<WriteItem> items, List<WriteResult> results, boolean forcedRefresh, long tookMs) {
         try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
             json.writeStartObject().writeNumberProperty("took", tookMs);
             json.writeBooleanProperty("errors", results.stream().anyMatch(result -> result.error() != null));
@@ -55,7 +90,6 @@ final class WriteResponses {
             }
             json.writeEndArray().writeEndObject();
         }
-        return RestResponse.ofJson(200, output.toByteArray());
     }
 
     private static void writeResultFields(

@@ -2,11 +2,13 @@ package dev.tidemark.gateway.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,28 @@ class RegionReadTest {
         region.measureFor(Duration.ofSeconds(1));
         assertThat(nodeA.callCount + nodeB.callCount).isLessThan(1_050);
         assertThat(nodeB.callCount).isGreaterThan(nodeA.callCount / 2);
+    }
+
+    @Test
+    void endsARoundAtItsDeadlineWhileResponsiveNodesSendNothing() {
+        nodeA.delayMillis = () -> 50_000;
+        nodeB.delayMillis = () -> 50_000;
+        AtomicBoolean expired = new AtomicBoolean();
+        region.roundLimits = new RoundLimits<>() {
+            @Override
+            public void checkDeadline() {
+                if (expired.get()) {
+                    throw new ApiException(504, "timeout_exception", "the deadline has passed");
+                }
+            }
+        };
+        region.startRead();
+        region.measureFor(Duration.ofSeconds(1));
+        assertThat(region.failureStatuses).isEmpty();
+
+        expired.set(true);
+        region.measureFor(Duration.ofMillis(20));
+        assertThat(region.failureStatuses).containsExactly(504);
     }
 
     @Test

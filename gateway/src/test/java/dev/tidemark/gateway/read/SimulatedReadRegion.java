@@ -105,6 +105,7 @@ final class SimulatedReadRegion {
     boolean namesLaggingReplicas = true;
 
     int roundCount = 1;
+    RoundLimits<Acknowledgement> roundLimits = RoundLimits.createUnlimited();
 
     private final Map<String, IndexNode> indexNodes = new TreeMap<>();
     private final List<RegionReader> readers = new ArrayList<>();
@@ -273,7 +274,8 @@ final class SimulatedReadRegion {
                 : session.scatter(
                                 index.listShards(generation),
                                 round > 0,
-                                _ -> new ShardRequest(session.getWatermark(), round > 0))
+                                _ -> new ShardRequest(session.getWatermark(), round > 0),
+                                roundLimits)
                         .thenCompose(_ -> runRounds(session, round + 1));
     }
 

@@ -29,6 +29,7 @@ import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.ReadSession.NodeRequest;
 import dev.tidemark.gateway.read.ReadSession.NodeResponse;
 import dev.tidemark.gateway.read.RegionReader;
+import dev.tidemark.gateway.read.RoundLimits;
 import dev.tidemark.index.IndexRole;
 import dev.tidemark.index.lucene.LuceneNodeStorage;
 import dev.tidemark.index.lucene.LuceneSnapshot;
@@ -275,14 +276,17 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     @Override
     public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
-            List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
+            List<ShardId> shards,
+            boolean laterRound,
+            Function<List<ShardId>, Request<R>> requestFactory,
+            RoundLimits<R> limits) {
         List<CompletableFuture<NodeResponse<R>>> calls =
                 shards.stream()
                         .collect(Collectors.groupingBy(shard -> shard.shardNumber() % nodeCount))
                         .values()
                         .stream()
                         .map(group -> callNode(requestFactory.apply(group))
-                                .thenApply(response -> new NodeResponse<>("eu-1", group, response)))
+                                .thenApply(response -> admitResponse(group, response, limits)))
                         .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
@@ -290,16 +294,23 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
     @Override
     public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
-            List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
+            List<NodeRequest<R>> requests,
+            Function<List<ShardId>, Request<R>> replacementFactory,
+            RoundLimits<R> limits) {
         fetchCount.addAndGet(requests.size());
         List<CompletableFuture<NodeResponse<R>>> calls = requests.stream()
                 .map(request -> CompletableFuture.runAsync(fetchHook, Runnable::run)
                         .thenCompose(_ -> callNode(request.request())
                                 .exceptionallyCompose(_ -> callNode(replacementFactory.apply(request.shards()))))
-                        .thenApply(response -> new NodeResponse<>("eu-1", request.shards(), response)))
+                        .thenApply(response -> admitResponse(request.shards(), response, limits)))
                 .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
+    }
+
+    private static <R> NodeResponse<R> admitResponse(List<ShardId> shards, R response, RoundLimits<R> limits) {
+        limits.reserveResponse(response);
+        return new NodeResponse<>("eu-1", shards, response);
     }
 
     /** Serves the segments of {@code other} from now on. */
@@ -403,14 +414,19 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
         @Override
         public <R> CompletableFuture<List<NodeResponse<R>>> scatter(
-                List<ShardId> shards, boolean laterRound, Function<List<ShardId>, Request<R>> requestFactory) {
-            return fixture.scatter(shards, laterRound, requestFactory);
+                List<ShardId> shards,
+                boolean laterRound,
+                Function<List<ShardId>, Request<R>> requestFactory,
+                RoundLimits<R> limits) {
+            return fixture.scatter(shards, laterRound, requestFactory, limits);
         }
 
         @Override
         public <R> CompletableFuture<List<NodeResponse<R>>> callNodes(
-                List<NodeRequest<R>> requests, Function<List<ShardId>, Request<R>> replacementFactory) {
-            return fixture.callNodes(requests, replacementFactory);
+                List<NodeRequest<R>> requests,
+                Function<List<ShardId>, Request<R>> replacementFactory,
+                RoundLimits<R> limits) {
+            return fixture.callNodes(requests, replacementFactory, limits);
         }
     }
 

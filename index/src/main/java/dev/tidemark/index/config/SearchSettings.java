@@ -11,7 +11,7 @@ public final class SearchSettings {
 
     public static final Setting<Integer> QUEUE_SIZE = Setting.ofInt("search.queue_size", 4_000, 1);
 
-    /** The longest time that a search spends on an index node, queueing included. A request can only lower it. */
+    /** The longest time of a search or lookup, queueing included. A request can only lower it. */
     public static final Setting<Duration> TIMEOUT = Setting.ofDuration("search.timeout", "30s");
 
     /** Aggregation buckets in one response. */

@@ -115,10 +115,12 @@ public final class ReadQueue {
             }
             lastShortDelayNanos = getQueueSize() == 0 ? task.submittedNanos : lastShortDelayNanos;
             (laterRound ? laterRounds : firstRounds).add(task);
+            // A worker that runs no read may still be encoding a large response.
+            boolean hasBusyWorker = workerCount > 0;
             if (getQueueSize() > workerCount * QUEUED_TASKS_PER_WORKER) {
                 startWorkers(1);
             }
-            if (getQueueSize() + runningCount > 1) {
+            if (hasBusyWorker || getQueueSize() > 1) {
                 scheduleCheck();
             }
         }

@@ -1,10 +1,13 @@
 package dev.tidemark.index.search;
 
-import java.util.concurrent.Semaphore;
+import dev.tidemark.core.ApiException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The fetched bytes and the aggregation buckets of one read. Once either is large, the read waits for a permit of the
- * node, so that the heap does not have to hold the limits of one read for every search thread. Not thread-safe.
+ * The fetched bytes, the aggregation buckets and the working memory of one read. Once one of them is large, the read needs a
+ * permit of the node, so that the heap does not have to hold the limits of one read for every search thread. Not thread-safe.
  */
 final class FetchBudget implements AutoCloseable {
     private static final long LARGE_FETCH_BYTES = 1 << 20;
@@ -16,27 +19,51 @@ final class FetchBudget implements AutoCloseable {
     /** A response is copied about three times. */
     private static final int HEAP_BYTES_PER_FETCHED_BYTE = 3;
 
+    private static final long MAX_BLOCKING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final SearchLimits limits;
-    private final Semaphore permits;
+    private final LargeReadPermits permits;
     private long byteCount;
     private long bucketCount;
-    private boolean holdsPermit;
+    private long workingByteCount;
+    private long attemptStartNanos = System.nanoTime();
+    private @Nullable CompletableFuture<Void> permit;
 
-    FetchBudget(SearchLimits limits, Semaphore permits) {
+    /** Ends an attempt of a read, so that its thread serves other reads until the permit is granted. */
+    static final class PermitPendingException extends RuntimeException {
+        final transient CompletableFuture<Void> permit;
+
+        private PermitPendingException(CompletableFuture<Void> permit) {
+            super("the read waits for a permit", null, false, false);
+            this.permit = permit;
+        }
+    }
+
+    FetchBudget(SearchLimits limits, LargeReadPermits permits) {
         this.limits = limits;
         this.permits = permits;
     }
 
-    /** Large reads may take a quarter of the heap. One that reaches both limits takes up to twice its share. */
-    static Semaphore createPermits(SearchLimits limits, long budgetBytes) {
-        double heapBytesPerRead = Math.max(
-                (double) limits.maxFetchBytes() * HEAP_BYTES_PER_FETCHED_BYTE,
-                (double) limits.maxCollectedBuckets() * HEAP_BYTES_PER_BUCKET);
-        long permitCount = (long) (budgetBytes / heapBytesPerRead);
-        return new Semaphore(Math.clamp(permitCount, 1, Integer.MAX_VALUE), true);
+    /** Divides {@code budgetBytes} into shares. A read that reaches several limits takes a share for each. */
+    static LargeReadPermits createPermits(SearchLimits limits, long budgetBytes) {
+        return new LargeReadPermits(Math.max(1, budgetBytes / computeShareBytes(limits)));
     }
 
-    /** May block. A holder of a permit waits for nothing else, so this cannot deadlock. */
+    private static long computeShareBytes(SearchLimits limits) {
+        return (long) Math.max(
+                (double) limits.maxFetchBytes() * HEAP_BYTES_PER_FETCHED_BYTE,
+                (double) limits.maxCollectedBuckets() * HEAP_BYTES_PER_BUCKET);
+    }
+
+    /** Resets the counts, and keeps the permit. */
+    void startAttempt() {
+        byteCount = 0;
+        bucketCount = 0;
+        workingByteCount = 0;
+        attemptStartNanos = System.nanoTime();
+    }
+
+    /** Like the other additions, this may throw {@link PermitPendingException}. */
     void addBytes(long fetchedBytes) {
         byteCount += fetchedBytes;
         limits.checkFetchBytes(byteCount);
@@ -45,7 +72,6 @@ final class FetchBudget implements AutoCloseable {
         }
     }
 
-    /** May block, as {@link #addBytes} does. */
     void addBuckets(long addedCount) {
         bucketCount += addedCount;
         if (bucketCount > LARGE_BUCKET_COUNT) {
@@ -53,17 +79,43 @@ final class FetchBudget implements AutoCloseable {
         }
     }
 
+    /** Counts bytes that the gateway receives and the client does not. */
+    void addKeyBytes(long keyBytes) {
+        addWorkingBytes(keyBytes * HEAP_BYTES_PER_FETCHED_BYTE);
+    }
+
+    /** Counts heap for sort values, matchers and automata. A negative value releases it. */
+    void addWorkingBytes(long addedBytes) {
+        workingByteCount += addedBytes;
+        if (workingByteCount <= LARGE_FETCH_BYTES * HEAP_BYTES_PER_FETCHED_BYTE) {
+            return;
+        }
+        if (workingByteCount > computeShareBytes(limits)) {
+            throw ApiException.illegalArgument(
+                    "the sort values and the compiled query of this search need more than " + computeShareBytes(limits)
+                            + " bytes on an index node, which follows from [search.max_fetch_bytes]; lower from + size, sort by shorter values, or nest the query less deeply");
+        }
+        acquirePermit();
+    }
+
+    /** Blocks for at most the time that a repetition of the attempt would cost. */
     private void acquirePermit() {
-        if (!holdsPermit) {
-            permits.acquireUninterruptibly();
-            holdsPermit = true;
+        permit = permit == null ? permits.requestPermit() : permit;
+        if (!permit.isDone()) {
+            long waitNanos = Math.min(System.nanoTime() - attemptStartNanos, MAX_BLOCKING_NANOS);
+            permit.copy()
+                    .completeOnTimeout(null, waitNanos, TimeUnit.NANOSECONDS)
+                    .join();
+            if (!permit.isDone()) {
+                throw new PermitPendingException(permit);
+            }
         }
     }
 
     @Override
     public void close() {
-        if (holdsPermit) {
-            permits.release();
+        if (permit != null) {
+            permits.releasePermit(permit);
         }
     }
 }

@@ -17,9 +17,21 @@ final class HitRenderer implements AutoCloseable {
     private final HitOrder order;
     private final List<Segment> segments;
     private final @Nullable BinaryDocValues[] sources;
-    private final JsonOutput output = new JsonOutput();
+    private final Runnable deadlineCheck;
+    private final JsonOutput output;
 
-    HitRenderer(String indexName, SearchDefinition.HitFields fields, HitOrder order, List<Segment> segments) {
+    HitRenderer(
+            String indexName,
+            SearchDefinition.HitFields fields,
+            HitOrder order,
+            List<Segment> segments,
+            SearchDeadline deadline,
+            FetchBudget budget) {
+        deadlineCheck = deadline::throwIfExpired;
+        output = new JsonOutput(byteCount -> {
+            budget.addBytes(byteCount);
+            deadline.throwIfExpired();
+        });
         this.indexName = indexName;
         this.fields = fields;
         this.order = order;
@@ -27,7 +39,7 @@ final class HitRenderer implements AutoCloseable {
         sources = new BinaryDocValues[segments.size()];
     }
 
-    byte[] renderHit(Candidate hit, SearchDeadline deadline) {
+    byte[] renderHit(Candidate hit) {
         long seqNo = order.getSeqNo(hit.values());
         StoredDocuments.Content content = ShardReadException.readShard(
                 segments.get(hit.segmentIndex()).view().getShard(), () -> readContent(hit, seqNo));
@@ -48,14 +60,14 @@ final class HitRenderer implements AutoCloseable {
             } else {
                 generator.writeNumberProperty("_score", hit.score());
             }
-            fields.source().writeSource(content.source(), fields.schema(), output);
+            fields.source().writeSource(content.source(), fields.schema(), output, deadlineCheck);
             if (fields.details() != null) {
                 fields.details()
                         .writeDetails(
                                 content,
-                                source -> fields.source().applyMappingFilter(source, fields.schema()),
+                                source -> fields.source().applyMappingFilter(source, fields.schema(), deadlineCheck),
                                 generator,
-                                deadline::throwIfExpired);
+                                deadlineCheck);
             }
             order.writeSortValues(hit.values(), generator);
         });

@@ -11,6 +11,11 @@ import tools.jackson.core.JsonGenerator;
 
 /** A JSON generator that embeds UTF-8 JSON without parsing it, and copies that only once. Not thread-safe. */
 public final class JsonOutput implements AutoCloseable {
+    /** The most bytes by which an object grows before that is reported. */
+    private static final int RESERVATION_BYTES = 64 << 10;
+
+    private LongConsumer memoryReserver;
+    private long unreservedByteCount;
     private final Text text = new Text();
     private final JsonGenerator generator = Json.MAPPER.createGenerator(text);
     private final List<RawValue> rawValues = new ArrayList<>();
@@ -19,9 +24,15 @@ public final class JsonOutput implements AutoCloseable {
     /** JSON to insert at {@code textOffset} of the generated text. */
     private record RawValue(int textOffset, BytesRef json) {}
 
-    private static final class Text extends ByteArrayOutputStream {
+    private final class Text extends ByteArrayOutputStream {
         Text() {
             super(512);
+        }
+
+        @Override
+        public synchronized void write(byte[] bytes, int offset, int length) {
+            countBytes(length);
+            super.write(bytes, offset, length);
         }
 
         byte[] getBuffer() {
@@ -29,29 +40,40 @@ public final class JsonOutput implements AutoCloseable {
         }
     }
 
-    /**
-     * Returns the JSON object whose properties {@code writer} writes. {@code memoryReserver} receives its length before
-     * it is allocated, and may throw.
-     */
+    /** {@code memoryReserver} receives the length of each object, in parts as it grows, and may throw. */
+    JsonOutput(LongConsumer memoryReserver) {
+        this.memoryReserver = memoryReserver;
+    }
+
+    /** Returns the JSON object whose properties {@code writer} writes. {@code memoryReserver} is as in the constructor. */
     public static byte[] writeObject(Consumer<JsonOutput> writer, LongConsumer memoryReserver) {
-        try (JsonOutput output = new JsonOutput()) {
-            return output.writeNextObject(writer, memoryReserver);
+        try (JsonOutput output = new JsonOutput(memoryReserver)) {
+            return output.writeNextObject(writer);
         }
+    }
+
+    private void countBytes(int byteCount) {
+        unreservedByteCount += byteCount;
+        if (unreservedByteCount >= RESERVATION_BYTES) {
+            reserveCountedBytes();
+        }
+    }
+
+    private void reserveCountedBytes() {
+        memoryReserver.accept(unreservedByteCount);
+        unreservedByteCount = 0;
     }
 
     /** As {@link #writeObject}, for many objects with one generator. */
     byte[] writeNextObject(Consumer<JsonOutput> writer) {
-        return writeNextObject(writer, _ -> {});
-    }
-
-    private byte[] writeNextObject(Consumer<JsonOutput> writer, LongConsumer memoryReserver) {
         generator.writeStartObject().flush();
         // The generator precedes each later root value with a separator.
         int textOffset = text.size() - 1;
+        unreservedByteCount = 1;
         writer.accept(this);
         generator.writeEndObject().flush();
         int byteCount = Math.addExact(text.size() - textOffset, rawByteCount);
-        memoryReserver.accept(byteCount);
+        reserveCountedBytes();
         byte[] result = new byte[byteCount];
         int length = 0;
         for (RawValue value : rawValues) {
@@ -78,6 +100,7 @@ public final class JsonOutput implements AutoCloseable {
 
     /** {@code json} must not change until the object is complete. */
     void writeRawValue(BytesRef json) {
+        countBytes(json.length);
         // The empty value makes the generator write the separator and advance its state.
         generator.writeRawValue("");
         rawValues.add(new RawValue(text.size() + generator.streamWriteOutputBuffered(), json));
@@ -86,6 +109,8 @@ public final class JsonOutput implements AutoCloseable {
 
     @Override
     public void close() {
+        // After a failure, the generator still flushes its buffer.
+        memoryReserver = _ -> {};
         generator.close();
     }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.core.Json;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.search.aggregation.AggregationCache;
 import dev.tidemark.index.search.aggregation.AggregationPass;
+import dev.tidemark.index.search.aggregation.KeyPattern;
 import dev.tidemark.index.search.cache.CachedShard;
 import dev.tidemark.index.search.cache.LiveSearcher;
 import dev.tidemark.index.search.execution.QueryPlanner;
@@ -78,7 +79,7 @@ final class NodeSearch {
     ShardSearchResponse executeSearch() {
         deadline.lowerTimeout(search.timeout());
         deadline.throwIfExpired();
-        Workspace.getCurrent().startSearch(deadline::throwIfExpired);
+        Workspace.getCurrent().startSearch(deadline::throwIfExpired, fetchBudget::addWorkingBytes);
         try {
             if (request.fetch() != null) {
                 return fetchHits(request.fetch());
@@ -110,23 +111,32 @@ final class NodeSearch {
     }
 
     private ShardSearchResponse executeQueries(QueryParser parser, Query query, Query hitQuery, HitOrder order) {
+        KeyPattern.compilePatterns(search.keyPatterns(), deadline::throwIfExpired, fetchBudget::addWorkingBytes);
         NodeAggregations aggregations =
                 new NodeAggregations(parser, this::getPlanner, limits, fetchBudget, deadline, aggregationCache);
         AggregationPass pass = search.aggregations().isEmpty() ? null : aggregations.createMatchPass(search, query);
         boolean counted = pass != null && search.postFilter() == null;
-        int capacity = search.size() == 0 ? 0 : search.from() + search.size();
+        long docCount = 0;
+        for (Segment segment : segments) {
+            docCount += segment.data().getMaxDoc();
+        }
+        int capacity = search.size() == 0 ? 0 : (int) Math.min(search.from() + search.size(), docCount + 1);
         TopHitsCollector hits = new TopHitsCollector(
                 order,
                 capacity,
                 counted ? SearchDefinition.NO_HIT_COUNT : computeHitCountLimit(),
-                search.trackScores());
+                search.trackScores(),
+                fetchBudget::addWorkingBytes);
         new HitSearch(segments, this::getPlanner, hitQuery, hits).collectHits(counted ? pass : null);
         if (pass != null && !counted) {
             aggregations.collectMatches(pass, segments);
         }
         List<Candidate> candidates = hits.listCandidates();
         List<byte[]> keys = new ArrayList<>(candidates.size());
-        candidates.forEach(candidate -> keys.add(order.encodeKey(candidate.values())));
+        for (Candidate candidate : candidates) {
+            fetchBudget.addKeyBytes(HitOrder.computeKeyLength(candidate.values()));
+            keys.add(order.encodeKey(candidate.values()));
+        }
         return new ShardSearchResponse(
                 pass != null && counted ? pass.getMatchCount() : hits.getHitCount(),
                 counted || !hits.isCountComplete(),
@@ -186,13 +196,12 @@ final class NodeSearch {
             }
         }
         List<byte[]> hits = new ArrayList<>(candidates.size());
-        try (HitRenderer renderer = new HitRenderer(request.indexName(), search.hitFields(), order, segments)) {
+        try (HitRenderer renderer =
+                new HitRenderer(request.indexName(), search.hitFields(), order, segments, deadline, fetchBudget)) {
             for (Candidate candidate : candidates) {
                 byte[] json = OMITTED_HIT;
                 if (hits.size() >= firstRendered && hits.size() < renderedEnd) {
-                    json = renderer.renderHit(candidate, deadline);
-                    fetchBudget.addBytes(json.length);
-                    deadline.throwIfExpired();
+                    json = renderer.renderHit(candidate);
                 }
                 hits.add(json);
             }

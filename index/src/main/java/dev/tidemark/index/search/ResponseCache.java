@@ -2,7 +2,6 @@ package dev.tidemark.index.search;
 
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Layout;
-import dev.tidemark.index.search.aggregation.PartialAggregate;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -19,9 +18,6 @@ import tools.jackson.databind.JsonNode;
 final class ResponseCache {
     /** Small responses, such as counts and facets without hits, have a table with more slots. */
     private static final int[] SLOT_COUNTS = {8192, 512};
-
-    /** For the key, the address and the array headers of a hit. */
-    private static final int OVERHEAD_BYTES_PER_HIT = 64;
 
     private final Table[] tables = new Table[SLOT_COUNTS.length];
     private final LongAdder hitCount = new LongAdder();
@@ -88,7 +84,7 @@ final class ResponseCache {
     }
 
     private void maybeStoreEntry(Entry entry) {
-        long byteCount = entry.request().body().length + estimateBytes(entry.response());
+        long byteCount = entry.request().body().length + entry.response().estimateHeapBytes();
         for (Table table : tables) {
             if (byteCount <= table.maxEntryBytes()) {
                 int slot = table.selectSlot(entry.hash());
@@ -100,16 +96,6 @@ final class ResponseCache {
                 return;
             }
         }
-    }
-
-    private static long estimateBytes(ShardSearchResponse response) {
-        long byteCount = PartialAggregate.sumHeapBytes(response.aggregates());
-        for (int i = 0; i < response.hitKeys().size(); i++) {
-            byteCount += (long) OVERHEAD_BYTES_PER_HIT
-                    + response.hitKeys().get(i).length
-                    + response.hitJsons().get(i).length;
-        }
-        return byteCount;
     }
 
     /** The time is {@code now} in date math, the default origin of a decay, and the default seed of a random score. */

@@ -3,13 +3,14 @@ package dev.tidemark.index.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.runtime.EventLoop;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** The timeout and the cancellation flag of one search. Only {@link #cancel} may be called from another thread. */
 final class SearchDeadline {
     private final EventLoop clock;
     private final long startNanos;
+    private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
     private Duration timeout;
-    private volatile boolean cancelled;
 
     SearchDeadline(EventLoop clock, Duration timeout) {
         this.clock = clock;
@@ -28,11 +29,19 @@ final class SearchDeadline {
     }
 
     void cancel() {
-        cancelled = true;
+        cancellation.complete(null);
+    }
+
+    /** Returns a future that completes with {@code event}, or earlier when {@link #throwIfExpired} begins to throw. */
+    CompletableFuture<?> limitWait(CompletableFuture<?> event) {
+        CompletableFuture<Object> end = CompletableFuture.anyOf(event, cancellation);
+        EventLoop.Timer timer = clock.schedule(
+                timeout.minusNanos(clock.getNanoTime() - startNanos).plusMillis(1), () -> end.complete(null));
+        return end.whenComplete((_, _) -> timer.cancel());
     }
 
     void throwIfExpired() {
-        if (cancelled) {
+        if (cancellation.isDone()) {
             throw new ApiException(400, "task_cancelled_exception", "the search was cancelled");
         }
         if (clock.getNanoTime() - startNanos > timeout.toNanos()) {

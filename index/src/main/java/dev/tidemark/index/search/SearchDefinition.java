@@ -9,6 +9,7 @@ import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.index.search.aggregation.Aggregation;
 import dev.tidemark.index.search.aggregation.AggregationParser;
+import dev.tidemark.index.search.aggregation.KeyPattern;
 import dev.tidemark.index.search.fetch.HitDetails;
 import dev.tidemark.index.search.query.QueryParser;
 import java.time.Duration;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The body of a search. Gateways and index nodes both parse it; only index nodes compile the sort.
+ * The body of a search. Gateways and index nodes both parse it; only index nodes compile the sort and {@code keyPatterns}.
  *
  * @param hitCountLimit hits are counted exactly up to this number; {@link #NO_HIT_COUNT} if they are not counted
  */
@@ -32,6 +33,7 @@ public record SearchDefinition(
         boolean trackScores,
         HitFields hitFields,
         List<Aggregation> aggregations,
+        List<KeyPattern> keyPatterns,
         Duration timeout) {
     public static final long NO_HIT_COUNT = -1;
     public static final long EXACT_HIT_COUNT = Long.MAX_VALUE;
@@ -51,6 +53,7 @@ public record SearchDefinition(
     public static SearchDefinition parseSearch(JsonNode body, Schema schema, SearchLimits limits, long nowMillis) {
         JsonObjectReader reader = new JsonObjectReader(body, "search", "parsing_exception");
 
+        AggregationParser aggregationParser = new AggregationParser(schema, limits.maxNestingDepth(), nowMillis);
         SearchDefinition search;
         try {
             search = new SearchDefinition(
@@ -70,7 +73,8 @@ public record SearchDefinition(
                                     schema,
                                     query -> new QueryParser(schema, limits.maxNestingDepth(), nowMillis)
                                             .parseQuery(query))),
-                    new AggregationParser(schema, limits.maxNestingDepth(), nowMillis).parseAggregations(reader, 0),
+                    aggregationParser.parseAggregations(reader, 0),
+                    aggregationParser.getKeyPatterns(),
                     readTimeout(reader, limits));
         } catch (IllegalArgumentException e) {
             throw ApiException.illegalArgument(String.valueOf(e.getMessage()));

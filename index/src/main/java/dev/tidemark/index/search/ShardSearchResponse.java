@@ -19,4 +19,15 @@ public record ShardSearchResponse(
         List<byte[]> hitKeys,
         List<byte[]> hitJsons,
         byte[] hitAddresses,
-        List<PartialAggregate> aggregates) {}
+        List<PartialAggregate> aggregates) {
+    /** For the key, the address and the array headers of a hit. */
+    private static final int OVERHEAD_BYTES_PER_HIT = 64;
+
+    public long estimateHeapBytes() {
+        long byteCount = PartialAggregate.sumHeapBytes(aggregates);
+        for (int i = 0; i < hitKeys.size(); i++) {
+            byteCount += (long) OVERHEAD_BYTES_PER_HIT + hitKeys.get(i).length + hitJsons.get(i).length;
+        }
+        return byteCount;
+    }
+}

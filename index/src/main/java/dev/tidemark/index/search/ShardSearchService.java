@@ -2,6 +2,7 @@ package dev.tidemark.index.search;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.config.Settings;
@@ -35,11 +36,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.IndexSearcher;
 import org.slf4j.Logger;
@@ -53,7 +54,7 @@ public final class ShardSearchService implements AutoCloseable {
     private final RoleContext context;
     private final PinnedViews shardViews;
     private final SearchLimits limits;
-    private final Semaphore largeFetchPermits;
+    private final LargeReadPermits largeFetchPermits;
     private final ReadQueue readQueue;
 
     /** Searches are several times more expensive until a field is copied, so a busy node recovers fastest with many builds. */
@@ -134,7 +135,7 @@ public final class ShardSearchService implements AutoCloseable {
         SearchLimits defaults = SearchLimits.readLimits(Settings.DEFAULTS);
         SearchDeadline deadline = new SearchDeadline(context.loop(), defaults.timeout());
         Json.BINARY_MAPPER.readValue(Json.BINARY_MAPPER.writeValueAsBytes(request), ShardSearchRequest.class);
-        try (FetchBudget budget = new FetchBudget(defaults, largeFetchPermits)) {
+        try (FetchBudget budget = new FetchBudget(defaults, new LargeReadPermits(1))) {
             Json.BINARY_MAPPER.writeValueAsBytes(executeSearch(request, List.of(view), defaults, deadline, budget));
         }
     }
@@ -156,6 +157,7 @@ public final class ShardSearchService implements AutoCloseable {
                         request.exhaustive(),
                         request.watermark(),
                         request.shards(),
+                        search.deadline(),
                         (views, budget) -> executeSearch(request, views, limits, search.deadline(), budget))
                 .whenComplete((_, _) -> activeSearches.remove(search));
     }
@@ -170,7 +172,7 @@ public final class ShardSearchService implements AutoCloseable {
                 view.getSearcher(),
                 Segment.getCachedShard(view, cache, this::handleBuildFailure),
                 deadline::throwIfExpired);
-        return submitRead(false, request.watermark(), request.shards(), (views, budget) -> {
+        return submitRead(false, request.watermark(), request.shards(), deadline, (views, budget) -> {
                     try (CopyLeases.Lease _ = cache.openLease()) {
                         return ShardInspection.inspectShards(request, views, searchers, limits, deadline, budget);
                     }
@@ -214,12 +216,14 @@ public final class ShardSearchService implements AutoCloseable {
     private CompletableFuture<FoundDocuments> handleGet(ShardGetRequest request) {
         List<ShardId> shards =
                 request.lookups().stream().map(ShardGetRequest.ShardIds::shard).toList();
-        return submitRead(false, request.watermark(), shards, (views, budget) -> {
+        SearchDeadline deadline = new SearchDeadline(context.loop(), limits.timeout());
+        return submitRead(false, request.watermark(), shards, deadline, (views, budget) -> {
             List<Put> documents = new ArrayList<>();
 
             for (int i = 0; i < views.size(); i++) {
                 ShardView view = views.get(i);
                 for (String id : request.lookups().get(i).ids()) {
+                    deadline.throwIfExpired();
                     Put document = ShardReadException.readShard(
                             view.getShard(),
                             () -> StoredDocuments.findDocument(
@@ -241,6 +245,7 @@ public final class ShardSearchService implements AutoCloseable {
             boolean laterRound,
             long watermark,
             List<ShardId> shards,
+            SearchDeadline deadline,
             BiFunction<List<ShardView>, FetchBudget, R> read) {
         List<ShardView> views = new ArrayList<>(shards.size());
         try {
@@ -256,18 +261,46 @@ public final class ShardSearchService implements AutoCloseable {
             views.forEach(ShardView::close);
             return CompletableFuture.failedFuture(e);
         }
+        FetchBudget budget = new FetchBudget(limits, largeFetchPermits);
+        CompletableFuture<R> response = new CompletableFuture<>();
+        queueAttempt(laterRound, deadline, () -> executeRead(views, budget, read))
+                .whenComplete((value, failure) -> {
+                    // The transport encodes the response when it completes, so the permit also covers those copies.
+                    try (budget) {
+                        views.forEach(ShardView::close);
+                        if (failure == null) {
+                            response.complete(value);
+                        } else {
+                            response.completeExceptionally(failure);
+                        }
+                    } catch (RuntimeException e) {
+                        response.completeExceptionally(e);
+                    }
+                });
+        return response;
+    }
+
+    /** An attempt that lacks a permit is repeated once it has it. If the deadline passes first, the repetition fails at once. */
+    private <R> CompletableFuture<R> queueAttempt(boolean laterRound, SearchDeadline deadline, Supplier<R> attempt) {
         AtomicBoolean started = new AtomicBoolean();
         return readQueue
                 .submitRead(laterRound, () -> {
                     started.set(true);
-                    return executeRead(views, read);
+                    return attempt.get();
                 })
-                .exceptionallyCompose(failure ->
-                        CompletableFuture.failedFuture(started.get() ? failure : rejectRead(views, failure)));
+                .exceptionallyCompose(failure -> {
+                    if (Futures.unwrapFailure(failure) instanceof FetchBudget.PermitPendingException pending) {
+                        return deadline.limitWait(pending.permit)
+                                .thenCompose(_ -> queueAttempt(true, deadline, () -> {
+                                    deadline.throwIfExpired();
+                                    return attempt.get();
+                                }));
+                    }
+                    return CompletableFuture.failedFuture(started.get() ? failure : rejectRead(failure));
+                });
     }
 
-    private ApiException rejectRead(List<ShardView> views, Throwable rejection) {
-        views.forEach(ShardView::close);
+    private ApiException rejectRead(Throwable rejection) {
         rejectionCounter.increment();
         String node = "node [" + context.node().name() + "] ";
         return readQueue.isClosed()
@@ -275,9 +308,11 @@ public final class ShardSearchService implements AutoCloseable {
                 : ApiException.rejected("the search queue of " + node + rejection.getMessage());
     }
 
-    private <R> R executeRead(List<ShardView> views, BiFunction<List<ShardView>, FetchBudget, R> read) {
+    private <R> R executeRead(
+            List<ShardView> views, FetchBudget budget, BiFunction<List<ShardView>, FetchBudget, R> read) {
         long startNanos = context.loop().getNanoTime();
-        try (FetchBudget budget = new FetchBudget(limits, largeFetchPermits)) {
+        budget.startAttempt();
+        try {
             return read.apply(views, budget);
         } catch (ShardReadException e) {
             LOG.error("Read failed", e);
@@ -290,7 +325,6 @@ public final class ShardSearchService implements AutoCloseable {
             views.forEach(view -> shardViews.verifyReplica(view.getShard()));
             throw e;
         } finally {
-            views.forEach(ShardView::close);
             executionTimer.record(context.loop().getNanoTime() - startNanos, TimeUnit.NANOSECONDS);
         }
     }

@@ -3,7 +3,6 @@ package dev.tidemark.index.search;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
-import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.mapping.Schema;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import tools.jackson.databind.util.RawValue;
 public record SourceFilter(boolean enabled, List<String> includes, List<String> excludes, boolean ignoresMapping) {
     public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
     private static final int MAX_PATTERN_COUNT = 1024;
+    private static final int MAX_PATTERN_LENGTH = 4096;
 
     public SourceFilter {
         if (includes.size() + excludes.size() > MAX_PATTERN_COUNT) {
@@ -46,25 +46,36 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
             return new SourceFilter(value.asBoolean(), List.of(), List.of());
         }
         if (value.isString() || value.isArray()) {
-            return new SourceFilter(true, parent.listStrings("_source"), List.of());
+            return new SourceFilter(true, readPatterns(parent, "_source"), List.of());
         }
         JsonObjectReader reader = new JsonObjectReader(value, "_source", "parsing_exception");
         SourceFilter filter = new SourceFilter(
                 true,
-                reader.listStrings(value.has("include") ? "include" : "includes"),
-                reader.listStrings(value.has("exclude") ? "exclude" : "excludes"),
+                readPatterns(reader, value.has("include") ? "include" : "includes"),
+                readPatterns(reader, value.has("exclude") ? "exclude" : "excludes"),
                 reader.getBoolean("ignore_mapping", false));
         reader.rejectUnreadKeys();
         return filter;
     }
 
-    /** Writes the {@code _source} property, unless it is disabled. */
-    public void writeSource(BytesRef source, Schema schema, JsonOutput output) {
+    private static List<String> readPatterns(JsonObjectReader reader, String key) {
+        List<String> patterns = reader.listStrings(key);
+        if (patterns.stream().anyMatch(pattern -> pattern.length() > MAX_PATTERN_LENGTH)) {
+            throw ApiException.illegalArgument(
+                    "a pattern of [_source] has more than " + MAX_PATTERN_LENGTH + " characters");
+        }
+        return patterns;
+    }
+
+    /** Writes the {@code _source} property, unless it is disabled. {@code deadlineCheck} throws to end the filtering. */
+    public void writeSource(BytesRef source, Schema schema, JsonOutput output, Runnable deadlineCheck) {
         if (enabled) {
             output.getGenerator().writeName("_source");
             boolean whole = !hasPatterns() && !getMappingFilter(schema).hasPatterns();
             output.writeRawValue(
-                    whole ? source : new BytesRef(filterSource(BytesRef.deepCopyOf(source).bytes, schema)));
+                    whole
+                            ? source
+                            : new BytesRef(filterSource(BytesRef.deepCopyOf(source).bytes, schema, deadlineCheck)));
         }
     }
 
@@ -73,26 +84,30 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     }
 
     /** Applies the mapping's {@code _source} patterns, and then this filter's. */
-    public byte[] filterSource(byte[] source, Schema schema) {
-        return filterSource(applyMappingFilter(source, schema));
+    public byte[] filterSource(byte[] source, Schema schema, Runnable deadlineCheck) {
+        return filterSource(applyMappingFilter(source, schema, deadlineCheck), deadlineCheck);
     }
 
     /** Returns {@code source} itself if the mapping hides nothing from this filter. */
-    byte[] applyMappingFilter(byte[] source, Schema schema) {
-        return getMappingFilter(schema).filterSource(source);
+    byte[] applyMappingFilter(byte[] source, Schema schema, Runnable deadlineCheck) {
+        return getMappingFilter(schema).filterSource(source, deadlineCheck);
     }
 
     private SourceFilter getMappingFilter(Schema schema) {
         return ignoresMapping ? ALL : new SourceFilter(true, schema.getSourceIncludes(), schema.getSourceExcludes());
     }
 
-    byte[] filterSource(byte[] source) {
+    byte[] filterSource(byte[] source, Runnable deadlineCheck) {
         if (!hasPatterns()) {
             return source;
         }
         try (JsonParser parser = Json.MAPPER.createParser(source)) {
             parser.nextToken();
-            return Json.MAPPER.writeValueAsBytes(filterObject(readValue(parser), "", includes.isEmpty()));
+            return Json.MAPPER.writeValueAsBytes(new Traversal(deadlineCheck)
+                    .filterObject(
+                            readValue(parser),
+                            includes.isEmpty() ? PathMatcher.MATCHED : PathMatcher.compilePatterns(includes),
+                            PathMatcher.compilePatterns(excludes)));
         }
     }
 
@@ -120,58 +135,65 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
         };
     }
 
-    private ObjectNode filterObject(JsonNode object, String prefix, boolean parentIncluded) {
-        ObjectNode filtered = Json.MAPPER.createObjectNode();
-        for (Map.Entry<String, JsonNode> property : object.properties()) {
-            String path = prefix + property.getKey();
-            if (!matchesPathOrAncestor(excludes, path)) {
-                JsonNode value =
-                        filterValue(property.getValue(), path, parentIncluded || matchesPathOrAncestor(includes, path));
+    /** The filtering of one document. */
+    private static final class Traversal {
+        private static final int STEPS_PER_DEADLINE_CHECK = 8;
+
+        /** The keys down to the current value, each followed by a dot. */
+        private final StringBuilder path = new StringBuilder();
+
+        private final Runnable deadlineCheck;
+        private int stepCount;
+
+        Traversal(Runnable deadlineCheck) {
+            this.deadlineCheck = deadlineCheck;
+        }
+
+        private void countStep() {
+            if (++stepCount % STEPS_PER_DEADLINE_CHECK == 0) {
+                deadlineCheck.run();
+            }
+        }
+
+        ObjectNode filterObject(JsonNode object, PathMatcher includes, PathMatcher excludes) {
+            ObjectNode filtered = Json.MAPPER.createObjectNode();
+            int keyStart = path.length();
+            for (Map.Entry<String, JsonNode> property : object.properties()) {
+                path.append(property.getKey()).append('.');
+                PathMatcher keyExcludes = excludes.enterKey(path, keyStart, this::countStep);
+                JsonNode value = keyExcludes.matched()
+                        ? null
+                        : filterValue(
+                                property.getValue(), includes.enterKey(path, keyStart, this::countStep), keyExcludes);
                 if (value != null) {
                     filtered.set(property.getKey(), value);
                 }
+                path.setLength(keyStart);
             }
+            return filtered;
         }
-        return filtered;
-    }
 
-    private @Nullable JsonNode filterValue(JsonNode value, String path, boolean included) {
-        if (included && excludes.stream().noneMatch(pattern -> canMatchBelow(pattern, path + "."))) {
-            return value;
-        }
-        if (value.isObject()) {
-            ObjectNode filtered = filterObject(value, path + ".", included);
-            return included || !filtered.isEmpty() ? filtered : null;
-        }
-        if (value.isArray()) {
-            ArrayNode filtered = Json.MAPPER.createArrayNode();
-            for (JsonNode element : value) {
-                JsonNode filteredElement = filterValue(element, path, included);
-                // As in OpenSearch, an empty object or array inside a filtered array is dropped.
-                if (filteredElement != null && !(filteredElement.isContainer() && filteredElement.isEmpty())) {
-                    filtered.add(filteredElement);
+        private @Nullable JsonNode filterValue(JsonNode value, PathMatcher includes, PathMatcher excludes) {
+            boolean included = includes.matched();
+            if (!(included ? excludes : includes).canMatchBelow()) {
+                return included ? value : null;
+            }
+            if (value.isObject()) {
+                ObjectNode filtered = filterObject(value, includes, excludes);
+                return included || !filtered.isEmpty() ? filtered : null;
+            }
+            if (value.isArray()) {
+                ArrayNode filtered = Json.MAPPER.createArrayNode();
+                for (JsonNode element : value) {
+                    JsonNode filteredElement = filterValue(element, includes, excludes);
+                    // As in OpenSearch, an empty object or array inside a filtered array is dropped.
+                    if (filteredElement != null && !(filteredElement.isContainer() && filteredElement.isEmpty())) {
+                        filtered.add(filteredElement);
+                    }
                 }
+                return included || !filtered.isEmpty() ? filtered : null;
             }
-            return included || !filtered.isEmpty() ? filtered : null;
+            return included ? value : null;
         }
-        return included ? value : null;
-    }
-
-    private static boolean canMatchBelow(String pattern, String prefix) {
-        int wildcardIndex = pattern.indexOf('*');
-        return pattern.startsWith(prefix)
-                || (wildcardIndex >= 0 && prefix.startsWith(pattern.substring(0, wildcardIndex)));
-    }
-
-    /** A key with dots stands for nested objects, so a pattern also applies to it through each of its ancestors. */
-    private static boolean matchesPathOrAncestor(List<String> patterns, String path) {
-        for (String pattern : patterns) {
-            for (int end = path.length(); end > 0; end = path.lastIndexOf('.', end - 1)) {
-                if (Wildcards.matchesWildcard(pattern, path.substring(0, end))) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 }

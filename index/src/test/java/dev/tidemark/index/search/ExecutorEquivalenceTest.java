@@ -134,7 +134,8 @@ class ExecutorEquivalenceTest {
         int docCount = views.stream()
                 .mapToInt(view -> view.getSearcher().getIndexReader().numDocs())
                 .sum();
-        TopHitsCollector allHits = new TopHitsCollector(order, docCount + 1, Long.MAX_VALUE, search.trackScores());
+        TopHitsCollector allHits =
+                new TopHitsCollector(order, docCount + 1, Long.MAX_VALUE, search.trackScores(), _ -> {});
         collectAllMatches(search, RandomShards.listSegments(views, disabledCache), allHits);
         List<byte[]> expectedKeys = allHits.listCandidates().stream()
                 .limit(search.size() == 0 ? 0 : search.from() + search.size())
@@ -172,7 +173,7 @@ class ExecutorEquivalenceTest {
     private void collectAllMatches(SearchDefinition search, List<Segment> segments, TopHitsCollector hits)
             throws IOException {
         Query query = new QueryParser(SCHEMA, RandomShards.LIMITS.maxNestingDepth(), 0).parseQuery(search.query());
-        Workspace.getCurrent().startSearch(() -> {});
+        Workspace.getCurrent().startSearch(() -> {}, _ -> {});
         HitSelector selector = hits.createSelector(null);
         for (int i = 0; i < segments.size(); i++) {
             CachedSegment segment = segments.get(i).data();

@@ -1,48 +1,64 @@
 package dev.tidemark.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.index.search.FetchBudget.PermitPendingException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FetchBudgetTest {
     private static final SearchLimits LIMITS = SearchLimits.readLimits(Settings.DEFAULTS);
 
-    private final Semaphore permits = new Semaphore(1);
+    private final LargeReadPermits permits = new LargeReadPermits(1);
 
     @Test
     void largeAggregationWaitsForThePermitOfALargeFetch() {
-        CompletableFuture<Void> aggregation;
-        try (FetchBudget fetch = new FetchBudget(LIMITS, permits)) {
-            fetch.addBytes(2 << 20);
-            aggregation = CompletableFuture.runAsync(() -> collectBuckets(100_000), Thread::startVirtualThread);
-            await().until(permits::hasQueuedThreads);
-            collectBuckets(5_000);
-            assertThat(aggregation).isNotDone();
+        try (FetchBudget aggregation = new FetchBudget(LIMITS, permits)) {
+            PermitPendingException pending;
+            try (FetchBudget fetch = new FetchBudget(LIMITS, permits)) {
+                fetch.addBytes(2 << 20);
+                aggregation.addBuckets(5_000);
+                pending = catchThrowableOfType(PermitPendingException.class, () -> aggregation.addBuckets(95_000));
+                assertThat(pending.permit).isNotDone();
+            }
+            assertThat(pending.permit).isDone();
+            aggregation.startAttempt();
+            aggregation.addBuckets(100_000);
         }
-        aggregation.join();
-        assertThat(permits.availablePermits()).isOne();
+        assertFreePermitCount(permits, 1);
     }
 
     @Test
     void readWithManyBucketsAndManyBytesTakesOnePermit() {
-        permits.release();
-        try (FetchBudget budget = new FetchBudget(LIMITS, permits)) {
+        LargeReadPermits twoPermits = new LargeReadPermits(2);
+        try (FetchBudget budget = new FetchBudget(LIMITS, twoPermits)) {
             budget.addBuckets(100_000);
             budget.addBytes(2 << 20);
-            assertThat(permits.availablePermits()).isOne();
+            budget.addWorkingBytes(8 << 20);
+            assertFreePermitCount(twoPermits, 1);
         }
-        assertThat(permits.availablePermits()).isEqualTo(2);
+        assertFreePermitCount(twoPermits, 2);
     }
 
-    private void collectBuckets(int bucketCount) {
-        try (FetchBudget budget = new FetchBudget(LIMITS, permits)) {
-            for (int i = 0; i < bucketCount; i++) {
-                budget.addBuckets(1);
-            }
+    @Test
+    void boundsTheWaitingReads() {
+        for (int i = 0; i <= LargeReadPermits.MAX_WAITING_COUNT; i++) {
+            permits.requestPermit();
         }
+        assertThat(catchThrowableOfType(ApiException.class, permits::requestPermit)
+                        .getStatus())
+                .isEqualTo(429);
+    }
+
+    private static void assertFreePermitCount(LargeReadPermits permits, int expectedCount) {
+        List<CompletableFuture<Void>> requested =
+                Stream.generate(permits::requestPermit).limit(5).toList();
+        assertThat(requested).filteredOn(CompletableFuture::isDone).hasSize(expectedCount);
+        requested.reversed().forEach(permits::releasePermit);
     }
 }

@@ -21,7 +21,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.Semaphore;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -161,7 +160,7 @@ final class RandomShards implements AutoCloseable {
             String body, List<ShardView> views, SegmentCache cache, SearchDeadline deadline) {
         ShardSearchRequest request = new ShardSearchRequest(
                 0, 0, "items", List.of(), body.replace('\'', '"').getBytes(UTF_8), 0, true);
-        try (FetchBudget budget = new FetchBudget(LIMITS, new Semaphore(1));
+        try (FetchBudget budget = new FetchBudget(LIMITS, new LargeReadPermits(1));
                 CopyLeases.Lease _ = cache.openLease()) {
             return new NodeSearch(
                             request,

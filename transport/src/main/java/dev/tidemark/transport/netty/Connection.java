@@ -1,5 +1,7 @@
 package dev.tidemark.transport.netty;
 
+import dev.tidemark.core.Json;
+import dev.tidemark.transport.CallException;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.SendBatch;
 import io.micrometer.core.instrument.Counter;
@@ -13,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +30,13 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     private static final int WRITE_BATCH_BYTES = 64 << 10;
     private static final long MAX_PADDING_BYTES = 2 << 20;
     private static final Frame PADDING = Frame.createUnrouted(Frame.Kind.PING, new byte[WRITE_BATCH_BYTES]);
+
+    /** A reply with a body of up to this size is queued beyond the limit on bytes. */
+    private static final int MAX_OVERFLOW_BODY_BYTES = 512;
+
+    static final int MAX_OVERFLOW_REPLY_COUNT = 1 << 15;
+    private static final byte[] RESPONSE_DROPPED_BODY =
+            Json.BINARY_MAPPER.writeValueAsBytes(CallException.RESPONSE_DROPPED);
 
     /** Receives what arrives on the connections, on their threads. */
     interface Listener {
@@ -57,6 +67,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     private final Counter sentBytes;
     private final Queue<QueuedFrame> queue = new ConcurrentLinkedQueue<>();
     private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicInteger overflowReplyCount = new AtomicInteger();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final Runnable drainRequester = this::requestDrain;
     private volatile @Nullable Channel channel;
@@ -135,9 +146,44 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     void enqueueFrame(Frame frame, WriteObserver observer) {
         if (unsentBytes.getAndAdd(frame.estimateSize()) >= limits.maxUnsentBytes()) {
             unsentBytes.addAndGet(-frame.estimateSize());
-            observer.onDiscarded("the " + lane + " queue to node [" + peerName + "] is full");
+            if (!frame.isReply() || frame.body().length > MAX_OVERFLOW_BODY_BYTES) {
+                observer.onDiscarded("the " + lane + " queue to node [" + peerName + "] is full");
+            }
+            if (frame.isReply()) {
+                enqueueOverflowReply(
+                        frame.body().length > MAX_OVERFLOW_BODY_BYTES
+                                ? frame.withContent(Frame.Kind.FAILURE, RESPONSE_DROPPED_BODY)
+                                : frame);
+            }
             return;
         }
+        appendFrame(frame, observer);
+    }
+
+    /** A caller always learns that it gets no response: from {@code reply}, or else from the closed connection. */
+    private void enqueueOverflowReply(Frame reply) {
+        if (overflowReplyCount.incrementAndGet() > MAX_OVERFLOW_REPLY_COUNT) {
+            overflowReplyCount.decrementAndGet();
+            Channel target = channel;
+            if (target != null) {
+                target.close();
+            }
+            return;
+        }
+        unsentBytes.addAndGet(reply.estimateSize());
+        appendFrame(reply, new WriteObserver() {
+            @Override
+            public boolean tryStartWrite(Connection connection) {
+                overflowReplyCount.decrementAndGet();
+                return true;
+            }
+
+            @Override
+            public void onDiscarded(String reason) {}
+        });
+    }
+
+    private void appendFrame(Frame frame, WriteObserver observer) {
         queue.add(new QueuedFrame(frame, observer));
         if (lane == Lane.REQUEST) {
             SendBatch.requestFlush(drainRequester);

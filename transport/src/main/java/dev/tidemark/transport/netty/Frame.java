@@ -93,6 +93,10 @@ record Frame(
         return path.get(hopIndex);
     }
 
+    boolean isReply() {
+        return kind == Kind.RESPONSE || kind == Kind.FAILURE || kind == Kind.REJECTION;
+    }
+
     boolean isAtDestination() {
         return hopIndex == path.size() - 1;
     }

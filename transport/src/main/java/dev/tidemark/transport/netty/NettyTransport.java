@@ -11,6 +11,7 @@ import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.transport.Address;
+import dev.tidemark.transport.CallException;
 import dev.tidemark.transport.ChannelMessage;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
@@ -187,10 +188,13 @@ public final class NettyTransport implements AutoCloseable {
         try {
             switch (frame.kind()) {
                 case RESPONSE -> call.completeCall(Json.BINARY_MAPPER.readValue(frame.body(), call.getResponseType()));
-                case FAILURE ->
-                    call.failCall(Json.BINARY_MAPPER
-                            .readValue(frame.body(), ApiError.class)
-                            .toException());
+                case FAILURE -> {
+                    ApiError error = Json.BINARY_MAPPER.readValue(frame.body(), ApiError.class);
+                    call.failCall(
+                            error.equals(CallException.RESPONSE_DROPPED)
+                                    ? new CallException(error.reason(), true)
+                                    : error.toException());
+                }
                 default -> call.onDiscarded(new String(frame.body(), UTF_8));
             }
         } catch (JacksonException e) {

@@ -59,6 +59,25 @@ class ConnectionTest {
         channel.finishAndReleaseAll();
     }
 
+    @Test
+    void closesWhenEvenTheFailuresOfDroppedRepliesDoNotFit() {
+        Connection connection = createConnection(1);
+        EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
+        connection.attachChannel(channel);
+        Frame reply = Frame.createUnrouted(Frame.Kind.RESPONSE, new byte[1000]);
+
+        SendBatch.runBatched(() -> {
+            for (int index = 0; index <= Connection.MAX_OVERFLOW_REPLY_COUNT; index++) {
+                connection.enqueueFrame(reply, _ -> {});
+            }
+            assertThat(events).isEmpty();
+            connection.enqueueFrame(reply, _ -> {});
+        });
+
+        assertThat(events).containsExactly("closed");
+        channel.finishAndReleaseAll();
+    }
+
     private Connection createConnection(long maxUnsentBytes) {
         Connection.Listener listener = new Connection.Listener() {
             @Override

@@ -17,6 +17,7 @@ import dev.tidemark.transport.ChannelMessage;
 import dev.tidemark.transport.Endpoint;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
+import dev.tidemark.transport.SendBatch;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,6 +35,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -196,6 +198,39 @@ class NettyTransportTest {
             assertThat(getFailure(callEcho(client, getAddress("b"), new byte[1])))
                     .hasMessageContaining("is full");
         }
+    }
+
+    @Test
+    void failsACallWhoseResponseMeetsAFullQueueAndDeliversSmallOnes() {
+        settings = new Settings(Map.of("transport.max_outbound_bytes", "1mb"));
+        Endpoint client = startNode("a");
+        List<CompletableFuture<EchoResponse>> results = new CopyOnWriteArrayList<>();
+        startNode("b").onRequest(EchoRequest.class, Runnable::run, (sender, request) -> {
+            if (request.bytes().length > 0) {
+                return echo(sender, request);
+            }
+            results.add(new CompletableFuture<>());
+            return results.getLast();
+        });
+        List<Integer> sizes = List.of(2 << 20, 2 << 20, 10);
+        List<CompletableFuture<EchoResponse>> calls = sizes.stream()
+                .map(_ -> callEcho(client, getAddress("b"), new byte[0]))
+                .toList();
+        // One connection carries the calls in order, so the handler has returned for the others.
+        callEcho(client, getAddress("b"), new byte[1]).join();
+
+        SendBatch.runBatched(() -> {
+            for (int i = 0; i < sizes.size(); i++) {
+                results.get(i).complete(new EchoResponse(new byte[sizes.get(i)], getAddress("a")));
+            }
+        });
+
+        assertThat(calls.getFirst().join().bytes()).hasSize(2 << 20);
+        assertThat(getFailure(calls.get(1))).isInstanceOfSatisfying(CallException.class, failure -> {
+            assertThat(failure.isResponseDropped()).isTrue();
+            assertThat(failure.isPossiblyDelivered()).isTrue();
+        });
+        assertThat(calls.getLast().join().bytes()).hasSize(10);
     }
 
     @Test

@@ -28,6 +28,7 @@ public final class AggregationParser {
     private final Schema schema;
     private final int maxDepth;
     private final long nowMillis;
+    private final List<KeyPattern> keyPatterns = new ArrayList<>();
     private int aggregationCount;
 
     public AggregationParser(Schema schema, int maxDepth, long nowMillis) {
@@ -45,6 +46,11 @@ public final class AggregationParser {
             aggregations.add(parseAggregation(entry.getKey(), entry.getValue(), depth));
         }
         return aggregations;
+    }
+
+    /** Returns the regular expressions of the aggregations that have been parsed. */
+    public List<KeyPattern> getKeyPatterns() {
+        return keyPatterns;
     }
 
     private void checkLimits(int depth, int addedCount) {
@@ -118,7 +124,8 @@ public final class AggregationParser {
                 parameters,
                 field == null ? ABSENT_FIELD : field.getName(),
                 keyword ? null : parseNumericValues(parameters),
-                children);
+                children,
+                keyPatterns::add);
     }
 
     private Aggregation parseCount(String name, JsonObjectReader parameters, int sampleSize) {

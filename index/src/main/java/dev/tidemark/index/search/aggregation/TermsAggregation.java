@@ -7,12 +7,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
-import org.apache.lucene.util.automaton.Operations;
-import org.apache.lucene.util.automaton.RegExp;
-import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -22,7 +19,7 @@ import tools.jackson.databind.JsonNode;
  * the reduction reports when those bounds cannot prove the result.
  */
 final class TermsAggregation extends BucketAggregation {
-    private static final int MAX_REGEX_LENGTH = 1000;
+
     private static final int MAX_REGEX_GROUP_COUNT = 128;
 
     /** Standard deviations by which a bucket of the result may fall below its expected count on one node. */
@@ -54,7 +51,8 @@ final class TermsAggregation extends BucketAggregation {
             JsonObjectReader parameters,
             String fieldName,
             @Nullable NumericValues numericInput,
-            List<Aggregation> children) {
+            List<Aggregation> children,
+            Consumer<KeyPattern> patternSink) {
         super(name, children);
         this.numericInput = numericInput;
         this.fieldName = fieldName;
@@ -69,11 +67,13 @@ final class TermsAggregation extends BucketAggregation {
                 && order.criteria().stream().skip(1).allMatch(BucketOrder.KEY_ASCENDING::equals);
         keyFilter = parameters.findNode("include") == null && parameters.findNode("exclude") == null
                 ? null
-                : parseKeyFilter(parameters, "include", true)
-                        .and(parseKeyFilter(parameters, "exclude", false).negate());
+                : parseKeyFilter(parameters, "include", true, patternSink)
+                        .and(parseKeyFilter(parameters, "exclude", false, patternSink)
+                                .negate());
     }
 
-    private Predicate<Object> parseKeyFilter(JsonObjectReader parameters, String key, boolean defaultResult) {
+    private Predicate<Object> parseKeyFilter(
+            JsonObjectReader parameters, String key, boolean defaultResult, Consumer<KeyPattern> patternSink) {
         JsonNode filter = parameters.findNode(key);
         // As in OpenSearch, an empty list of numbers is no filter.
         if (filter == null || (numericInput != null && filter.isArray() && filter.isEmpty())) {
@@ -88,43 +88,18 @@ final class TermsAggregation extends BucketAggregation {
             return keys::contains;
         }
         String regex = parameters.getString(key);
-        if (numericInput != null || regex.length() > MAX_REGEX_LENGTH) {
+        if (numericInput != null || regex.length() > KeyPattern.MAX_LENGTH) {
             throw new IllegalArgumentException("a regular expression in [" + key
-                    + "] needs a keyword field and at most " + MAX_REGEX_LENGTH + " characters");
+                    + "] needs a keyword field and at most " + KeyPattern.MAX_LENGTH + " characters");
         }
         // Lucene's parser recurses  for each level of parentheses.
         if (regex.chars().filter(character -> character == '(').count() > MAX_REGEX_GROUP_COUNT) {
             throw new IllegalArgumentException("the regular expression in [" + key + "] has more than "
                     + MAX_REGEX_GROUP_COUNT + " opening parentheses");
         }
-        try {
-            RegExp expression = new RegExp(regex);
-            measureExpandedLength(expression);
-            CharacterRunAutomaton automaton = new CharacterRunAutomaton(
-                    Operations.determinize(expression.toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
-            return term -> automaton.run(((BytesRef) term).utf8ToString());
-        } catch (TooComplexToDeterminizeException e) {
-            throw new IllegalArgumentException("the regular expression in [" + key + "] is too complex", e);
-        }
-    }
-
-    /** Lucene expands every repetition before its work limit applies, so a short expression can exhaust the heap. */
-    private static long measureExpandedLength(RegExp expression) {
-        long first = expression.exp1 == null ? 1 : measureExpandedLength(expression.exp1);
-        long second = expression.exp2 == null ? 0 : measureExpandedLength(expression.exp2);
-        long length = switch (expression.kind) {
-            case REGEXP_STRING -> Math.max(1, expression.s.length());
-            case REGEXP_INTERVAL -> 2L * Integer.toString(expression.max).length() + expression.digits;
-            case REGEXP_INTERSECTION -> first * second;
-            case REGEXP_REPEAT_MIN -> first * (expression.min + 1L);
-            case REGEXP_REPEAT_MINMAX -> first * Math.max(1, expression.max);
-            default -> first + second;
-        };
-        if (length > MAX_REGEX_LENGTH) {
-            throw new IllegalArgumentException("a regular expression must have at most " + MAX_REGEX_LENGTH
-                    + " characters with its repetitions expanded");
-        }
-        return length;
+        KeyPattern pattern = new KeyPattern(key, regex);
+        patternSink.accept(pattern);
+        return term -> pattern.matchesTerm((BytesRef) term);
     }
 
     @Override

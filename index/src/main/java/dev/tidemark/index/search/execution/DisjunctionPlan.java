@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * times the others'. That is {@code dis_max}, and with a tie breaker of 1 the {@code should} clauses of a {@code bool}.
  */
 final class DisjunctionPlan extends Plan {
+    /** Choosing a lead opens each clause three times, which multiplies in nested plans. Deeper ones only count clauses. */
+    private static final int MAX_REPEATED_OPENING_DEPTH = 2;
+
     private final List<Plan> clauses;
     private final int minClauseCount;
     private final float tieBreaker;
@@ -51,9 +54,26 @@ final class DisjunctionPlan extends Plan {
         if (minScore > 0) {
             distributeMinScore(range, minScore, minScores, nonEssential);
         }
+        if (minClauseCount == 1) {
+            return DisjunctionMatcher.uniteMatchers(openClauses(range, leadCost, minScores, nonEssential));
+        }
+        if (workspace.repeatedOpeningDepth == MAX_REPEATED_OPENING_DEPTH) {
+            List<Matcher> counted = openClauses(range, leadCost, minScores, new boolean[clauses.size()]);
+            return counted.size() < minClauseCount
+                    ? null
+                    : new CountingMatcher(counted, minClauseCount, Integer.MAX_VALUE, Matcher.VERIFICATION_COST);
+        }
+        workspace.repeatedOpeningDepth++;
+        Matcher matcher = createMatcherWithLead(range, leadCost, minScores, nonEssential);
+        workspace.repeatedOpeningDepth--;
+        return matcher;
+    }
+
+    private @Nullable Matcher createMatcherWithLead(
+            DocRange range, long leadCost, double[] minScores, boolean[] nonEssential) throws IOException {
         Matcher union = DisjunctionMatcher.uniteMatchers(openClauses(range, leadCost, minScores, nonEssential));
-        if (minClauseCount == 1 || union == null) {
-            return union;
+        if (union == null) {
+            return null;
         }
         Arrays.fill(nonEssential, false);
         List<Matcher> leads = openClauses(range, leadCost, minScores, nonEssential);

@@ -45,9 +45,12 @@ public abstract class Plan {
      * @param minScore matches with a lower score may be omitted
      */
     public final @Nullable Matcher openMatcher(DocRange range, long leadCost, double minScore) throws IOException {
-        return minScore > 0 && getMaxScore(range) < minScore
+        workspace.enterClause();
+        Matcher matcher = minScore > 0 && getMaxScore(range) < minScore
                 ? null
                 : createMatcher(range, leadCost, hasConstantScore() ? 0 : minScore);
+        workspace.exitClause();
+        return matcher;
     }
 
     /** Returns the matches of {@code lead} that also match this plan. */
@@ -63,14 +66,20 @@ public abstract class Plan {
 
     /** Returns a scorer for documents that match. */
     public final BatchScorer openScorer(CachedSegment segment) throws IOException {
-        return hasConstantScore()
+        workspace.enterClause();
+        BatchScorer scorer = hasConstantScore()
                 ? (_, count, _, scores) -> Arrays.fill(scores, 0, count, constantScore)
                 : createScorer(segment);
+        workspace.exitClause();
+        return scorer;
     }
 
     /** Returns a scorer for any documents, which gives 0 to those that do not match; or null if all get 0. */
     final @Nullable BatchScorer openOptionalScorer(CachedSegment segment) throws IOException {
-        return constantScore == 0 ? null : createOptionalScorer(segment);
+        workspace.enterClause();
+        BatchScorer scorer = constantScore == 0 ? null : createOptionalScorer(segment);
+        workspace.exitClause();
+        return scorer;
     }
 
     @Nullable

@@ -4,6 +4,7 @@ import dev.tidemark.index.search.cache.HeapColumn;
 import dev.tidemark.index.search.cache.ImpactTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -14,6 +15,9 @@ public final class Workspace {
     public static final int BATCH_SIZE = 2048;
 
     private static final int CLAUSES_PER_DEADLINE_CHECK = 16;
+    /** An estimate for a matcher or scorer, with the buffers of its postings. */
+    private static final int HEAP_BYTES_PER_OPENED_CLAUSE = 1024;
+
     private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
 
     public final Pool<int[]> ints = new Pool<>(() -> new int[BATCH_SIZE]);
@@ -23,7 +27,14 @@ public final class Workspace {
     final Pool<WindowBitSet> bitSets = new Pool<>(WindowBitSet::new);
     final ImpactTable impactTable = new ImpactTable();
 
+    /** The number of {@link DisjunctionPlan}s on the stack that open their clauses several times. */
+    int repeatedOpeningDepth;
+
     private Runnable deadlineCheck = () -> {};
+    private LongConsumer memoryReserver = _ -> {};
+    private long reservedBytes;
+    private int openingDepth;
+    private long openedClauseCount;
     private int clauseCount;
 
     private Workspace() {}
@@ -74,8 +85,31 @@ public final class Workspace {
         }
     }
 
-    /** Also releases what a failed search has left acquired. {@code newDeadlineCheck} throws to end the search. */
-    public void startSearch(Runnable newDeadlineCheck) {
+    /** Counts memory that is about to be used and is discarded before the next such use, so that only the peak counts. */
+    public void reserveTransientBytes(long byteCount) {
+        if (byteCount > reservedBytes) {
+            memoryReserver.accept(byteCount - reservedBytes);
+            reservedBytes = byteCount;
+        }
+    }
+
+    /** Precedes the opening of a matcher or scorer. Nested plans can open one clause many times. */
+    void enterClause() {
+        openedClauseCount = openingDepth++ == 0 ? 1 : openedClauseCount + 1;
+        reserveTransientBytes(openedClauseCount * HEAP_BYTES_PER_OPENED_CLAUSE);
+        maybeCheckDeadline();
+    }
+
+    void exitClause() {
+        openingDepth--;
+    }
+
+    /** Also releases what a failed search has left acquired. Either argument throws to end the search. */
+    public void startSearch(Runnable newDeadlineCheck, LongConsumer newMemoryReserver) {
+        memoryReserver = newMemoryReserver;
+        reservedBytes = 0;
+        openingDepth = 0;
+        repeatedOpeningDepth = 0;
         deadlineCheck = newDeadlineCheck;
         ints.usedCount = 0;
         floats.usedCount = 0;

@@ -19,9 +19,8 @@ import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The {@code docvalue_fields} parameter: the values by which a hit is sorted and aggregated. Immutable. */
 final class DocValueFields {
@@ -78,34 +77,53 @@ final class DocValueFields {
         return !formatsByField.isEmpty();
     }
 
-    ObjectNode renderFields(String id, List<IndexableField> document) {
-        ObjectNode result = Json.MAPPER.createObjectNode();
-        if (includesId) {
-            result.putArray(StoredDocuments.ID_FIELD).add(id);
-        }
-        formatsByField.forEach((field, formats) -> formats.forEach(format -> {
-            Stream<IndexableField> values = document.stream()
-                    .filter(value -> value.name().equals(field.getName())
-                            && value.fieldType().docValuesType() != DocValuesType.NONE);
-            if (field instanceof KeywordMapping) {
-                values.map(IndexableField::binaryValue)
-                        .distinct()
-                        .sorted()
-                        .forEach(term ->
-                                result.withArrayProperty(field.getName()).add(term.utf8ToString()));
-            } else if (field instanceof NumericMapping numeric) {
-                values.mapToLong(value -> value.numericValue().longValue())
-                        .sorted()
-                        .forEach(encoded ->
-                                addNumber(result.withArrayProperty(field.getName()), numeric, format, encoded));
-            } else {
-                values.map(value -> formatPoint(value.numericValue().longValue()))
-                        .sorted()
-                        .forEach(point ->
-                                result.withArrayProperty(field.getName()).add(point));
+    /** Streams the property {@code fields}, unless it is empty. Formats can make it far larger than the document. */
+    void writeFields(String id, Map<String, List<IndexableField>> valuesByField, JsonGenerator generator) {
+        Map<FieldMapping, List<IndexableField>> docValuesByField = new LinkedHashMap<>();
+        for (FieldMapping field : formatsByField.keySet()) {
+            List<IndexableField> values = valuesByField.getOrDefault(field.getName(), List.of()).stream()
+                    .filter(value -> value.fieldType().docValuesType() != DocValuesType.NONE)
+                    .toList();
+            if (!values.isEmpty()) {
+                docValuesByField.put(field, values);
             }
-        }));
-        return result;
+        }
+        if (docValuesByField.isEmpty() && !includesId) {
+            return;
+        }
+        generator.writeObjectPropertyStart("fields");
+        if (includesId) {
+            generator
+                    .writeArrayPropertyStart(StoredDocuments.ID_FIELD)
+                    .writeString(id)
+                    .writeEndArray();
+        }
+        docValuesByField.forEach((field, values) -> {
+            generator.writeArrayPropertyStart(field.getName());
+            formatsByField
+                    .getOrDefault(field, List.of())
+                    .forEach(format -> writeValues(field, format, values.stream(), generator));
+            generator.writeEndArray();
+        });
+        generator.writeEndObject();
+    }
+
+    private static void writeValues(
+            FieldMapping field, DateFormat format, Stream<IndexableField> values, JsonGenerator generator) {
+        if (field instanceof KeywordMapping) {
+            values.map(IndexableField::binaryValue)
+                    .distinct()
+                    .sorted()
+                    .forEach(term -> generator.writeString(term.utf8ToString()));
+        } else if (field instanceof NumericMapping numeric) {
+            values.mapToLong(value -> value.numericValue().longValue())
+                    .sorted()
+                    .forEach(encoded -> writeNumber(generator, numeric, format, encoded));
+        } else {
+            values.map(value -> formatPoint(value.numericValue().longValue()))
+                    .sorted()
+                    .forEach(generator::writeString);
+        }
     }
 
     private static String formatPoint(long encoded) {
@@ -113,12 +131,12 @@ final class DocValueFields {
                 + GeoEncodingUtils.decodeLongitude((int) encoded);
     }
 
-    private static void addNumber(ArrayNode values, NumericMapping numeric, DateFormat format, long encoded) {
+    private static void writeNumber(JsonGenerator generator, NumericMapping numeric, DateFormat format, long encoded) {
         switch (numeric.getType()) {
-            case DATE -> values.add(format.formatMillis(encoded));
-            case BOOLEAN -> values.add(encoded != 0);
-            case DOUBLE, FLOAT -> values.add(numeric.getType().decodeDouble(encoded));
-            default -> values.add(encoded);
+            case DATE -> generator.writeString(format.formatMillis(encoded));
+            case BOOLEAN -> generator.writeBoolean(encoded != 0);
+            case DOUBLE, FLOAT -> generator.writeNumber(numeric.getType().decodeDouble(encoded));
+            default -> generator.writeNumber(encoded);
         }
     }
 }

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
+import org.apache.lucene.search.uhighlight.LabelledCharArrayMatcher;
 import org.apache.lucene.search.uhighlight.MemoryIndexOffsetStrategy;
 import org.apache.lucene.search.uhighlight.OffsetsEnum;
 import org.apache.lucene.search.uhighlight.Passage;
@@ -47,19 +49,23 @@ final class FragmentBuilder {
 
     private @Nullable FieldOffsetStrategy matchFinder;
 
-    /** The deadline check of the running call. */
-    private Runnable deadlineCheck = () -> {};
+    private final Runnable deadlineCheck;
 
-    /** Bounds the time and the output of one hit's highlighting. */
+    /** The highlighted query, with the automata that all fields without {@code require_field_match} share. */
+    static final class SharedQuery {
+        private final Query query;
+        private LabelledCharArrayMatcher @Nullable [] automata;
+
+        SharedQuery(Query query) {
+            this.query = query;
+        }
+    }
+
+    /** Bounds the output of one hit's highlighting. */
     static final class Budget {
         private static final int MAX_CHARACTER_COUNT = 4 << 20;
 
-        private final Runnable deadlineCheck;
         private long characterCount;
-
-        Budget(Runnable deadlineCheck) {
-            this.deadlineCheck = deadlineCheck;
-        }
 
         String countText(String text) {
             characterCount += text.length();
@@ -73,8 +79,22 @@ final class FragmentBuilder {
 
     /** Exposes the part of Lucene's highlighter that finds matches. */
     private static final class StrategyFactory extends UnifiedHighlighter {
-        StrategyFactory(UnifiedHighlighter.Builder builder) {
+        private final @Nullable SharedQuery shared;
+
+        StrategyFactory(UnifiedHighlighter.Builder builder, @Nullable SharedQuery shared) {
             super(builder);
+            this.shared = shared;
+        }
+
+        @Override
+        protected LabelledCharArrayMatcher[] getAutomata(String fieldName, Query query, Set<HighlightFlag> flags) {
+            if (shared == null) {
+                return super.getAutomata(fieldName, query, flags);
+            }
+            if (shared.automata == null) {
+                shared.automata = super.getAutomata(fieldName, query, flags);
+            }
+            return shared.automata;
         }
 
         UHComponents extractComponents(String fieldName, Query query) {
@@ -120,16 +140,25 @@ final class FragmentBuilder {
         }
     }
 
-    FragmentBuilder(Schema schema, FieldMapping field, Query query, HighlightOptions options) {
+    FragmentBuilder(
+            Schema schema, FieldMapping field, SharedQuery shared, HighlightOptions options, Runnable deadlineCheck) {
+        this.deadlineCheck = deadlineCheck;
         this.options = options;
         wholeValues = options.fragmentCount() == 0 || field instanceof KeywordMapping;
-        StrategyFactory factory = new StrategyFactory(UnifiedHighlighter.builderWithoutSearcher(schema.getAnalyzer())
-                // Without it, each word of a phrase is tagged by itself.
-                .withWeightMatches(false)
-                .withFieldMatcher(name ->
-                        options.requireFieldMatch() ? name.equals(field.getName()) : schema.findMapping(name) != null));
-        UHComponents components = factory.extractComponents(field.getName(), query);
-        matchFinderFactory = () -> factory.createStrategy(components, () -> deadlineCheck.run());
+        StrategyFactory factory = new StrategyFactory(
+                UnifiedHighlighter.builderWithoutSearcher(schema.getAnalyzer())
+                        // Without it, each word of a phrase is tagged by itself.
+                        .withWeightMatches(false)
+                        .withFieldMatcher(name -> {
+                            // Lucene calls this before it compiles each clause.
+                            deadlineCheck.run();
+                            return options.requireFieldMatch()
+                                    ? name.equals(field.getName())
+                                    : schema.findMapping(name) != null;
+                        }),
+                options.requireFieldMatch() ? null : shared);
+        UHComponents components = factory.extractComponents(field.getName(), shared.query);
+        matchFinderFactory = () -> factory.createStrategy(components, deadlineCheck);
         terms = components.phraseHelper().hasPositionSensitivity() || components.automata().length > 0
                 ? null
                 : Stream.of(components.terms()).distinct().sorted().toArray(BytesRef[]::new);
@@ -145,7 +174,7 @@ final class FragmentBuilder {
         if (text.isEmpty()) {
             return List.of();
         }
-        deadlineCheck = budget.deadlineCheck;
+
         deadlineCheck.run();
         PassageBoundaries boundaries = new PassageBoundaries(text, wholeValues, options.fragmentSize());
         List<Passage> passages = findPassages(text, values.getFirst() instanceof StandardTextField, boundaries);

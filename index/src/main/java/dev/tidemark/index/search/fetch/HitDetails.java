@@ -9,13 +9,13 @@ import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.mapping.TextMapping;
 import dev.tidemark.index.search.query.FieldPatterns;
 import dev.tidemark.index.search.query.HighlightQueries;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
@@ -28,11 +28,15 @@ import tools.jackson.databind.node.ObjectNode;
 public final class HitDetails {
     private static final int MAX_HIGHLIGHT_PATTERN_COUNT = 100;
 
+    /** Without {@code require_field_match}, each field's builder has the size of the whole query, so only so many are kept. */
+    private static final int MAX_WHOLE_QUERY_BUILDER_COUNT = 32;
+
     private final Schema schema;
     private final DocValueFields docValueFields;
     private final Map<FieldMapping, HighlightOptions> highlightedFields = new LinkedHashMap<>();
     private final Supplier<Query> queryCompiler;
     private final Map<String, FragmentBuilder> fragmentBuilders = new LinkedHashMap<>();
+    private FragmentBuilder.@Nullable SharedQuery sharedQuery;
 
     private HitDetails(JsonObjectReader search, Schema schema, Supplier<Query> queryCompiler) {
         this.schema = schema;
@@ -84,33 +88,42 @@ public final class HitDetails {
             UnaryOperator<byte[]> mappingFilter,
             JsonGenerator generator,
             Runnable deadlineCheck) {
-        List<IndexableField> document = highlightedFields.isEmpty()
-                ? List.of()
-                : schema.listFieldValues(
-                        content.id(), mappingFilter.apply(BytesRef.deepCopyOf(content.source()).bytes));
-        ObjectNode fields = docValueFields.renderFields(
-                content.id(),
-                docValueFields.needsSource()
-                        ? schema.listFieldValues(content.id(), BytesRef.deepCopyOf(content.source()).bytes)
-                        : List.of());
-        if (!fields.isEmpty()) {
-            generator.writeName("fields").writeTree(fields);
+        byte[] source = BytesRef.deepCopyOf(content.source()).bytes;
+        docValueFields.writeFields(
+                content.id(), docValueFields.needsSource() ? groupValues(content.id(), source) : Map.of(), generator);
+        if (highlightedFields.isEmpty()) {
+            return;
         }
-        if (fragmentBuilders.size() < highlightedFields.size()) {
-            Query query = HighlightQueries.extractTextQueries(queryCompiler.get());
-            highlightedFields.forEach((field, options) ->
-                    fragmentBuilders.put(field.getName(), new FragmentBuilder(schema, field, query, options)));
+        Map<String, List<IndexableField>> valuesByField = groupValues(content.id(), mappingFilter.apply(source));
+        if (sharedQuery == null) {
+            sharedQuery = new FragmentBuilder.SharedQuery(HighlightQueries.extractTextQueries(queryCompiler.get()));
         }
+        FragmentBuilder.SharedQuery query = sharedQuery;
         ObjectNode highlight = Json.MAPPER.createObjectNode();
-        FragmentBuilder.Budget budget = new FragmentBuilder.Budget(deadlineCheck);
-        fragmentBuilders.forEach((name, builder) -> {
-            List<IndexableField> values = new ArrayList<>(document);
-            values.removeIf(value -> !value.name().equals(name));
-            builder.buildFragments(values, budget)
-                    .forEach(fragment -> highlight.withArrayProperty(name).add(fragment));
+        FragmentBuilder.Budget budget = new FragmentBuilder.Budget();
+        highlightedFields.forEach((field, options) -> {
+            List<IndexableField> values = valuesByField.get(field.getName());
+            if (values == null) {
+                return;
+            }
+            FragmentBuilder builder = fragmentBuilders.get(field.getName());
+            if (builder == null) {
+                builder = new FragmentBuilder(schema, field, query, options, deadlineCheck);
+                if (options.requireFieldMatch() || fragmentBuilders.size() < MAX_WHOLE_QUERY_BUILDER_COUNT) {
+                    fragmentBuilders.put(field.getName(), builder);
+                }
+            }
+            FragmentBuilder fieldBuilder = builder;
+            schema.callUnlimited(() -> fieldBuilder.buildFragments(values, budget))
+                    .forEach(fragment ->
+                            highlight.withArrayProperty(field.getName()).add(fragment));
         });
         if (!highlight.isEmpty()) {
             generator.writeName("highlight").writeTree(highlight);
         }
+    }
+
+    private Map<String, List<IndexableField>> groupValues(String id, byte[] source) {
+        return schema.listFieldValues(id, source).stream().collect(Collectors.groupingBy(IndexableField::name));
     }
 }

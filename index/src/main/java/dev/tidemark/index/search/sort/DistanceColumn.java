@@ -54,8 +54,11 @@ record DistanceColumn(
         if (points.docValueCount() * origins.size() == 1) {
             return computeDistance(origins.getFirst(), points.nextValue());
         }
+        Workspace workspace = Workspace.getCurrent();
+        workspace.reserveTransientBytes((long) points.docValueCount() * origins.size() * Double.BYTES);
         double[] distances = new double[points.docValueCount() * origins.size()];
         for (int i = 0; i < distances.length; ) {
+            workspace.maybeCheckDeadline();
             long point = points.nextValue();
             for (GeoPoint origin : origins) {
                 distances[i++] = computeDistance(origin, point);

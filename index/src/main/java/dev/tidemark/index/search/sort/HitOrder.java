@@ -88,13 +88,17 @@ public final class HitOrder {
         return columns[columnIndex].descending() ? -order : order;
     }
 
-    /** Returns bytes whose unsigned order is this order, so that a gateway merges hits without knowing the columns. */
-    public byte[] encodeKey(Object[] values) {
-        int length = 0;
+    public static long computeKeyLength(Object[] values) {
+        long length = 0;
         for (Object value : values) {
             length += value instanceof BytesRef term ? term.length + 1 : Long.BYTES;
         }
-        byte[] bytes = new byte[length];
+        return length;
+    }
+
+    /** Returns bytes whose unsigned order is this order, so that a gateway merges hits without knowing the columns. */
+    public byte[] encodeKey(Object[] values) {
+        byte[] bytes = new byte[Math.toIntExact(computeKeyLength(values))];
         ByteBuffer key = ByteBuffer.wrap(bytes);
         for (int i = 0; i < columns.length; i++) {
             int inversionMask = columns[i].descending() ? -1 : 0;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,12 @@ public final class TopHitsCollector {
      */
     public record Candidate(int segmentIndex, int docId, float score, Object[] values) {}
 
+    /** For a candidate, its array of values and its slots in the queue and in the lists of the response. */
+    private static final int HEAP_BYTES_PER_CANDIDATE = 64;
+
+    private static final int HEAP_BYTES_PER_VALUE = 24;
+
+    private final LongConsumer memoryReserver;
     private final HitOrder order;
     private final int capacity;
     private final long hitCountLimit;
@@ -44,8 +51,11 @@ public final class TopHitsCollector {
 
     /**
      * Creates a collector of {@code capacity} hits, which may be 0, that counts exactly up to {@code hitCountLimit}.
+     * {@code memoryReserver} receives each change of the heap that the hits take, and may throw.
      */
-    public TopHitsCollector(HitOrder order, int capacity, long hitCountLimit, boolean trackScores) {
+    public TopHitsCollector(
+            HitOrder order, int capacity, long hitCountLimit, boolean trackScores, LongConsumer memoryReserver) {
+        this.memoryReserver = memoryReserver;
         this.order = order;
         this.capacity = capacity;
         this.hitCountLimit = hitCountLimit;
@@ -73,6 +83,7 @@ public final class TopHitsCollector {
 
     /** Returns the selector of this collector's candidates. {@code constantScore} is the score of every match, if any. */
     public HitSelector createSelector(@Nullable Float constantScore) {
+        memoryReserver.accept((long) capacity * Long.BYTES);
         return new HitSelector(this, order, capacity, order.searchAfter == null ? constantScore : null);
     }
 
@@ -99,6 +110,12 @@ public final class TopHitsCollector {
         List<Candidate> candidates = new ArrayList<>(queue);
         candidates.sort((left, right) -> order.compareValues(left.values(), right.values()));
         return candidates;
+    }
+
+    private static long estimateHeapBytes(Object[] values) {
+        return HEAP_BYTES_PER_CANDIDATE
+                + (long) HEAP_BYTES_PER_VALUE * values.length
+                + HitOrder.computeKeyLength(values);
     }
 
     SegmentCollector openSegment(CachedSegment segment, int segmentIndex) {
@@ -178,9 +195,9 @@ public final class TopHitsCollector {
             for (int i = 0; i < values.length; i++) {
                 values[i] = getReader(i, 0).readValue(docId);
             }
-            if (bottom != null) {
-                queue.remove();
-            }
+            long releasedBytes =
+                    bottom == null ? 0 : estimateHeapBytes(queue.remove().values());
+            memoryReserver.accept(estimateHeapBytes(values) - releasedBytes);
             queue.add(new Candidate(segmentIndex, docId, score, values));
             maxScore = order.isScoreFirst() ? Math.max(maxScore, score) : maxScore;
             bottom = queue.size() == capacity ? Objects.requireNonNull(queue.peek()) : null;
