@@ -12,7 +12,7 @@ region that has passed a restore since the backup. The procedure now names the s
 
 **Tests.** `BackupIT`; the script `operator_export_from_restored_region`. The rule for a silent home has no test.
 
-**Cost.** `export` waits up to 5 s for a home that is down.
+**Cost.** `export` waits up to 20 s for a home that has no leader.
 
 **Tried or considered in vain.** Refusing every region that has passed a restore since the backup would also refuse the only copy
 after a second loss of home with no newer backup.

@@ -12,11 +12,12 @@ enclosed TSV rows compared them with the joined record, not with the header.
 one. A later one wins only if it is wider and lacks the other's character, as below a title with a comma. Otherwise `load` asks
 for `--delimiter`. Enclosed TSV rows are compared with the header, and a rejected record of several lines names its last line.
 
-**Tests.** Six tests in `DocumentReaderTest`, from `choosesTheDelimiterOfTheHeaderDespiteShortRows` on; the script
+**Tests.** Seven tests in `DocumentReaderTest`, from `choosesTheDelimiterOfTheHeaderDespiteShortRows` on; the script
 `clients_load_wrong_delimiter`.
 
 **Cost.** Some files that were guessed rightly now need `--delimiter`.
 
 **Tried or considered in vain.** The delimiter of the first line alone is wrong for the title `Prices, January`.
+The first fix still read a table as one column if titles outnumbered its sampled rows; `load` now asks there too.
 
 **What remains.** Two stray quotes in the same column of a comma file are valid RFC 4180, and make one cell.

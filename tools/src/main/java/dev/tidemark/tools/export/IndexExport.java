@@ -78,7 +78,7 @@ public final class IndexExport {
 
     static RegionHistory fetchHistory(RestTarget gateway) throws IOException {
         return Json.MAPPER.treeToValue(
-                gateway.executeWithRetries(RestRequest.create("GET", "/_history?timeout=5s"), RETRY_TIMEOUT)
+                gateway.executeWithRetries(RestRequest.create("GET", "/_history?timeout=20s"), RETRY_TIMEOUT)
                         .requireJson(),
                 RegionHistory.class);
     }

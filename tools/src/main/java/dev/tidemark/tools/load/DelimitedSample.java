@@ -8,39 +8,50 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The first records of a file, as one delimiter splits them.
  *
- * @param columnCount the most frequent number of cells
+ * @param columnCount the most frequent number of cells, from the first record that has several
  */
 record DelimitedSample(String delimiter, SortedMap<Long, List<String>> recordsByLine, int columnCount) {
     private static final int SAMPLED_RECORD_COUNT = 200;
+    private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
 
     /** Chooses the delimiter by the header, which defective rows cannot outvote. Fails if two are plausible. */
     static DelimitedSample detectDelimiter(String prefix) throws IOException {
-        List<DelimitedSample> candidates = Stream.of(",", ";", "\t", "|")
+        List<DelimitedSample> tables = DELIMITERS.stream()
                 .map(delimiter -> splitRecords(prefix, delimiter))
                 .filter(sample -> sample.columnCount > 1 && sample.findHeaderLine() > 0)
                 .toList();
-        if (candidates.isEmpty()) {
+        if (tables.isEmpty()) {
             return splitRecords(prefix, findUnusedDelimiter(prefix));
         }
+        List<DelimitedSample> candidates =
+                tables.stream().filter(sample -> !sample.hasMostlyTitles()).toList();
         return candidates.stream()
                 .filter(sample -> candidates.stream()
                         .allMatch(other -> other.delimiter.equals(sample.delimiter) || sample.outranks(other)))
                 .findFirst()
                 .orElseThrow(() -> new IOException("the delimiter may be "
-                        + candidates.stream()
+                        + tables.stream()
                                 .map(sample -> "[" + sample.delimiter.replace("\t", "tab") + "]")
                                 .collect(Collectors.joining(" or "))
-                        + "; pass --delimiter"));
+                        + "; pass --delimiter, for a single column with a character that the file lacks"));
+    }
+
+    /** The titles may then be the rows of a single column. */
+    private boolean hasMostlyTitles() {
+        return recordsByLine.headMap(findHeaderLine()).values().stream()
+                                .filter(cells -> cells.size() == 1)
+                                .count()
+                        * 2
+                > recordsByLine.size();
     }
 
     /** The cells of a single column may hold any other delimiter. */
     private static String findUnusedDelimiter(String prefix) {
-        return Stream.of(",", ";", "\t", "|")
+        return DELIMITERS.stream()
                 .filter(delimiter -> !prefix.contains(delimiter))
                 .findFirst()
                 .orElse(",");
@@ -64,14 +75,14 @@ record DelimitedSample(String delimiter, SortedMap<Long, List<String>> recordsBy
         } catch (IOException e) {
             // The delimiter is wrong, or the prefix ends inside quotes. The records before that still count.
         }
-        int columnCount =
-                recordsByLine.values().stream()
-                        .collect(Collectors.groupingBy(List::size, Collectors.counting()))
-                        .entrySet()
-                        .stream()
-                        .max(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
-                        .map(Map.Entry::getKey)
-                        .orElse(1);
+        int columnCount = recordsByLine.values().stream()
+                .dropWhile(cells -> cells.size() == 1)
+                .collect(Collectors.groupingBy(List::size, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .max(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
+                .map(Map.Entry::getKey)
+                .orElse(1);
         return new DelimitedSample(delimiter, recordsByLine, columnCount);
     }
 

@@ -250,6 +250,15 @@ class DocumentReaderTest {
     }
 
     @Test
+    void takesNoTableBelowManyTitlesForASingleColumn() throws IOException {
+        assertThat(readAll("title\nlamp\ndesk, oak\nchair\nbed\n")).hasSize(4).contains("{\"title\":\"desk, oak\"}");
+        String csv = "Export\nJanuary\nOslo\nid;title\n1;Lamp\n";
+        assertThatThrownBy(() -> readAll(csv)).hasMessageContaining("may be [;]; pass --delimiter");
+        options.delimiter = ";";
+        assertThat(readAll(csv)).containsExactly("{\"id\":1,\"title\":\"Lamp\"}");
+    }
+
+    @Test
     void stopsIfTwoDelimitersArePlausible() throws IOException {
         String csv = "title;price, net\nLamp;1,50\n";
         assertThatThrownBy(() -> readAll(csv)).hasMessageContaining("may be [,] or [;]; pass --delimiter");
