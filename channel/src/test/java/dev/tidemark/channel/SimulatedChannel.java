@@ -13,6 +13,7 @@ import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
@@ -59,6 +60,7 @@ public final class SimulatedChannel {
     private final Map<String, Tick> syncedTicks = new TreeMap<>();
     private final Map<String, RelayChannelClient> clients = new TreeMap<>();
     private final Map<String, MeterRegistry> relayMetrics = new TreeMap<>();
+    private final Map<String, Membership> relayMemberships = new TreeMap<>();
     private Duration diskLatency = Duration.ofMillis(2);
     private final Map<String, Duration> frameDelays = new TreeMap<>();
     private TestHistory history;
@@ -110,6 +112,7 @@ public final class SimulatedChannel {
             return;
         }
         RoleContext context = network.startRole(node, Role.RELAY, settings);
+        relayMemberships.put(node, context.membership());
         relayMetrics.put(node, new SimpleMeterRegistry());
         ((CompositeMeterRegistry) context.metrics()).add(relayMetrics.get(node));
         relays.put(
@@ -144,6 +147,13 @@ public final class SimulatedChannel {
 
     public TestHistory getHistory() {
         return history;
+    }
+
+    /** Gives {@code relay} the topology of {@code catalog}, as gossip does. */
+    public void announceTopology(String relay, Catalog catalog) {
+        relayMemberships
+                .get(relay)
+                .offerSnapshot(new Membership.Snapshot(catalog.seqNo(), catalog.history(), catalog.topology()));
     }
 
     public LinkStatus getLink(String relay) {

@@ -43,6 +43,12 @@ public final class TestHistory {
         return addRecords(List.of(new CatalogRecord(catalog), createTick()));
     }
 
+    /** Adds a catalog record with {@code topology}, in a new epoch. */
+    public Batch addTopology(Topology topology) {
+        catalog = new Catalog(catalog.seqNo(), catalog.history(), topology, List.of(), catalog.settings());
+        return addCatalog(catalog.settings());
+    }
+
     /** Adds the catalog record of a re-seed at {@code seqNo}, in a batch that covers the unused positions. */
     public Batch addReseed(long seqNo) {
         long firstSeqNo = nextSeqNo;

@@ -16,6 +16,7 @@ import dev.tidemark.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +75,20 @@ class TopologyGossipTest {
     }
 
     @Test
+    void aNewLogNodeReachesARegionThatKnowsOnlyRemovedOnes() {
+        NodeSpec relay = new NodeSpec("a", "eu", List.of(Role.RELAY), "localhost", 0, 0, 0, Map.of());
+        Function<String, Topology> topologyFactory = logNode -> new Topology(
+                "us", List.of(relay, new NodeSpec(logNode, "us", List.of(Role.LOG), "localhost", 0, 0, 0, Map.of())));
+        Topology current = topologyFactory.apply("c");
+        Membership outdated = startNode("a", topologyFactory.apply("b"), disk);
+        startNode("c", current, new SimulatedDisk()).observeCatalog(createCatalog(9, 1, current));
+
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(outdated.getTopology()).isEqualTo(current);
+    }
+
+    @Test
     void refusesToStartAtAnotherAddressThanTheStoredOne() {
         startNode("a", CONFIGURED, disk).observeCatalog(createCatalog(9, 1, CONFIGURED));
         simulation.runFor(Duration.ofSeconds(3));
@@ -93,11 +108,12 @@ class TopologyGossipTest {
     }
 
     private Membership startNode(String node, Topology configured, SimulatedDisk nodeDisk) {
-        RoleContext base = network.startRole(node, Role.GATEWAY, Settings.DEFAULTS);
+        RoleContext base =
+                network.startRole(node, TopologyGossip.getGossipRole(configured.getNode(node)), Settings.DEFAULTS);
         Membership membership = TopologyGossip.loadMembership(nodeDisk, configured, node);
         TopologyGossip.start(
                 new RoleContext(
-                        base.node(),
+                        configured.getNode(node),
                         membership,
                         base.settings(),
                         base.endpoint(),

@@ -137,7 +137,7 @@ public final class TopologyGossip {
         }
     }
 
-    /** Returns the log nodes, the region's voting relays, and this node's neighbours, so that connections grow linearly. */
+    /** Returns the log nodes, the region's voting relays, and this node's neighbours, so that connections grow linearly. A log node adds the voting relays of every region, which may know none of the current log nodes. */
     private List<NodeSpec> listPeers() {
         Topology topology = context.getTopology();
         String region = context.node().region();
@@ -146,6 +146,9 @@ public final class TopologyGossip {
                 .map(NodeSpec::name)
                 .toList();
         Set<String> peers = new HashSet<>(topology.listVotingRelays(region));
+        if (context.node().hasRole(Role.LOG)) {
+            topology.listRegions().forEach(other -> peers.addAll(topology.listVotingRelays(other)));
+        }
         int ownIndex = regionNodes.indexOf(context.node().name());
         for (int offset = -NEIGHBOR_DISTANCE; offset <= NEIGHBOR_DISTANCE; offset++) {
             peers.add(regionNodes.get(Math.floorMod(ownIndex + offset, regionNodes.size())));

@@ -74,4 +74,8 @@ public final class CatalogCache {
         fetcher.accept(relays.getFirst());
         return result;
     }
+
+    public void clearCatalogs() {
+        catalogs.clear();
+    }
 }

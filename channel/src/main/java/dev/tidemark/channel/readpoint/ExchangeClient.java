@@ -39,6 +39,8 @@ public final class ExchangeClient {
     }
 
     private final RoleContext context;
+    private final @Nullable Runnable epochListener;
+    private long lastEpochId;
     private ObservedPoint lastPoint = new ObservedPoint(Tick.ZERO, null, List.of());
     private Tick nextCandidate = Tick.ZERO;
     private @Nullable CompletableFuture<ObservedPoint> nextResult;
@@ -46,7 +48,17 @@ public final class ExchangeClient {
     private long nextStartNanoTime;
     private Members members;
 
+    /** For a relay, which offers its last point in each exchange. */
     public ExchangeClient(RoleContext context) {
+        this(context, null);
+    }
+
+    /**
+     * With an {@code epochListener}, for a gateway, which can outlive the history of its region and so offers no point of its own. The
+     * listener runs before the first result of another epoch, whose positions may repeat those of a lost history.
+     */
+    public ExchangeClient(RoleContext context, @Nullable Runnable epochListener) {
+        this.epochListener = epochListener;
         this.context = context;
         nextStartNanoTime = context.loop().getNanoTime();
         members = Members.ofRegion(context.getTopology(), context.node().region());
@@ -105,7 +117,7 @@ public final class ExchangeClient {
         synchronized (this) {
             nextStartNanoTime = context.loop().getNanoTime() + getMembers().gapNanos();
             result = Objects.requireNonNull(nextResult);
-            candidate = Tick.selectNewer(nextCandidate, lastPoint.tick());
+            candidate = epochListener == null ? Tick.selectNewer(nextCandidate, lastPoint.tick()) : nextCandidate;
             nextResult = null;
             nextCandidate = Tick.ZERO;
         }
@@ -142,7 +154,7 @@ public final class ExchangeClient {
                                         earlier -> evaluateMajority(earlier, reply, candidate, writeBack));
                             }
                             if (outstandingCallCount.decrementAndGet() == 0) {
-                                finishExchange(null);
+                                finishExchange(null, 0);
                             }
                         });
             }
@@ -156,7 +168,9 @@ public final class ExchangeClient {
             }
             if (writeBack || first.tick().equals(second.tick())) {
                 Tick point = writeBack ? candidate : first.tick();
-                finishExchange(observePoint(point, first).mergePoint(observePoint(point, second)));
+                finishExchange(
+                        observePoint(point, first).mergePoint(observePoint(point, second)),
+                        first.epochId() != 0 ? first.epochId() : second.epochId());
             } else if (writeBackStarted.compareAndSet(false, true)) {
                 startRound(Tick.selectNewer(first.tick(), second.tick()), true);
             }
@@ -171,12 +185,20 @@ public final class ExchangeClient {
                     : new ObservedPoint(point, null, List.of());
         }
 
-        private void finishExchange(@Nullable ObservedPoint observed) {
+        private void finishExchange(@Nullable ObservedPoint observed, long epochId) {
             if (!finished.compareAndSet(false, true)) {
                 return;
             }
             ObservedPoint point;
             synchronized (ExchangeClient.this) {
+                if (epochListener != null && observed != null && epochId != 0 && epochId != lastEpochId) {
+                    lastEpochId = epochId;
+                    if (observed.tick().seqNo() <= lastPoint.tick().seqNo()
+                            && !observed.tick().equals(lastPoint.tick())) {
+                        lastPoint = observed;
+                    }
+                    epochListener.run();
+                }
                 lastPoint = observed == null ? lastPoint : lastPoint.mergePoint(observed);
                 point = lastPoint;
                 exchanging = false;

@@ -6,6 +6,8 @@ import dev.tidemark.channel.readpoint.RegisterProtocol.HandoverRequest;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterMerge;
 import dev.tidemark.channel.readpoint.RegisterProtocol.RegisterValue;
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.VotingSet;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -310,6 +313,7 @@ final class MaxRegister {
     private RegisterValue readValue() {
         RegisterState state = store.getDurableState();
         boolean complete = recordWitness();
+        Optional<Catalog> tickCatalog = store.findCatalog(state.tick().catalogSeqNo());
         return new RegisterValue(
                 localNode,
                 state.tick(),
@@ -318,9 +322,14 @@ final class MaxRegister {
                 !state.voted(),
                 complete,
                 freshness.findLagNanos(state.tick()),
-                store.findCatalog(state.tick().catalogSeqNo())
+                tickCatalog
                         .map(catalog -> laggingReplicas.listReplicas(state.tick(), catalog))
-                        .orElse(List.of()));
+                        .orElse(List.of()),
+                tickCatalog
+                        .map(Catalog::history)
+                        .filter(history -> !history.epochs().isEmpty())
+                        .map(History::getLastEpochId)
+                        .orElse(0L));
     }
 
     /**

@@ -2,8 +2,10 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.channel.uplink.LinkStatus;
 import dev.tidemark.core.record.Tick;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,4 +26,21 @@ public record RegionStatus(
         Map<String, Integer> generations,
         LinkStatus link,
         Map<String, List<ReplicaStatus>> replicas,
-        List<String> unavailableNodes) {}
+        List<String> unavailableNodes) {
+    /** Returns this status with {@code nodes} unavailable, and without their replicas. */
+    public RegionStatus withoutNodes(List<String> nodes) {
+        Map<String, List<ReplicaStatus>> remaining = new LinkedHashMap<>(replicas);
+        nodes.forEach(remaining::remove);
+        return new RegionStatus(
+                region,
+                relayNode,
+                point,
+                lagMs,
+                generations,
+                link,
+                remaining,
+                Stream.concat(unavailableNodes.stream(), nodes.stream())
+                        .distinct()
+                        .toList());
+    }
+}

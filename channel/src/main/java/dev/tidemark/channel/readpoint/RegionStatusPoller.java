@@ -90,7 +90,22 @@ public final class RegionStatusPoller {
                         latest = polled;
                         skippedPollCount = 0;
                         listener.accept(polled);
+                        if (relayIndex == polledIndex && lacksResponsiveIndexNode(status)) {
+                            relayIndex++;
+                        }
                     }
                 }));
+    }
+
+    /** Such a relay may be cut off from that node, and another relay's status then describes this gateway's reads better. */
+    private boolean lacksResponsiveIndexNode(RegionStatus status) {
+        return context.endpoint().getAddress().role() == Role.GATEWAY
+                && status.unavailableNodes().stream()
+                        .anyMatch(node -> !status.replicas().containsKey(node)
+                                && context.getTopology()
+                                        .findNode(node)
+                                        .filter(spec -> spec.hasRole(Role.INDEX))
+                                        .isPresent()
+                                && context.endpoint().isResponsive(node));
     }
 }

@@ -51,6 +51,7 @@ public final class RegisterProtocol {
      * @param complete whether the register has every tick that any process of this relay has confirmed
      * @param lagNanos the upper bound on the lag of {@code tick} when the reply was made, or null if none is known
      * @param laggingReplicas replicas that lack {@code tick}; a routing hint that no safety property depends on
+     * @param epochId the epoch of {@code tick}, which identifies its history; 0 if the relay lacks its catalog
      */
     public record RegisterValue(
             String relay,
@@ -60,7 +61,20 @@ public final class RegisterProtocol {
             boolean empty,
             boolean complete,
             @Nullable Long lagNanos,
-            List<LaggingReplica> laggingReplicas) {
+            List<LaggingReplica> laggingReplicas,
+            long epochId) {
+        public RegisterValue(
+                String relay,
+                Tick tick,
+                Map<String, Long> incarnations,
+                VotingSet votingSet,
+                boolean empty,
+                boolean complete,
+                @Nullable Long lagNanos,
+                List<LaggingReplica> laggingReplicas) {
+            this(relay, tick, incarnations, votingSet, empty, complete, lagNanos, laggingReplicas, 0);
+        }
+
         long getIncarnation(String node) {
             return incarnations.getOrDefault(node, 0L);
         }

@@ -8,6 +8,7 @@ import dev.tidemark.channel.stream.Subscriber.Source;
 import dev.tidemark.channel.stream.Upstream;
 import dev.tidemark.channel.stream.Upstream.Access;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.transport.Address;
@@ -305,7 +306,7 @@ final class ParentSelector {
      * Returns whether this relay may take {@code history}, known through {@code seqNo}, from outside its region's
      * relays. A relay that is behind the end of a backup agrees with both the region's history and the restored home's.
      * The read point is on two relays, so before it enters another epoch it must have one peer's status, and no peer's
-     * history may conflict.
+     * history may conflict. If the operator drains both peers, it needs none, because their replacement needs its report.
      */
     boolean isHistoryCompatible(History history, long seqNo) {
         long headSeqNo = log.getHeadSeqNo();
@@ -316,7 +317,9 @@ final class ParentSelector {
             return true;
         }
         List<Source> livePeers = subscriber.listLiveSources(peerNodes, Role.RELAY);
-        return !livePeers.isEmpty()
+        return (!livePeers.isEmpty()
+                        || peerNodes.stream()
+                                .noneMatch(node -> context.getTopology().getState(node) == NodeState.ACTIVE))
                 && livePeers.stream()
                         .filter(peer -> !peer.conflictsWith(log.getHistory(), headSeqNo))
                         .map(Source::status)

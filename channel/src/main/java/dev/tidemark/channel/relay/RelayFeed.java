@@ -146,7 +146,9 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
     @Override
     public void onBatch(InboundStream stream, Batch batch) {
         long seqNo = batch.lastSeqNo();
-        if (batch.hasCatalog() && !isTrusted(stream.getSource(), stream.getHistory(), seqNo)) {
+        if (batch.hasCatalog()
+                && (!isTrusted(stream.getSource(), stream.getHistory(), seqNo)
+                        || batch.findCatalog().filter(this::removesRegion).isPresent())) {
             stream.close();
             return;
         }
@@ -256,6 +258,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
             fetchingStartPoint = false;
             if (start.isEmpty()
                     || log.getHeadSeqNo() != headSeqNo
+                    || removesRegion(start.get().checkpoint().catalog())
                     || !isTrusted(
                             source,
                             start.get().checkpoint().catalog().history(),
@@ -317,6 +320,19 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         context.membership().observeCatalog(catalog);
         forwarder.applySettings(catalog.settings());
         catalogListener.accept(catalog);
+    }
+
+    /**
+     * Such a catalog places no shard in the region, which instead keeps answering from the records before it. If a later
+     * topology has this node, the region has been added again.
+     */
+    private boolean removesRegion(Catalog catalog) {
+        String region = context.node().region();
+        Catalog current = log.getCheckpoint().catalog();
+        return current.seqNo() > 0
+                && current.topology().listRegions().contains(region)
+                && !catalog.topology().listRegions().contains(region)
+                && catalog.seqNo() > context.membership().getSnapshot().seqNo();
     }
 
     /** A source can change its history after the status by which it was selected. */

@@ -13,7 +13,9 @@ import dev.tidemark.transport.RoleContext;
 import java.net.NoRouteToHostException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +29,10 @@ public final class RoutingHomeClient implements HomeClient {
     /** With the time that the heartbeats take to notice, this is about one election. */
     private static final Duration RESEND_HEARTBEAT_TIMEOUT = Duration.ofMillis(300);
 
-    /** No heartbeat covers a routed call, so a node that has not answered for this long stops being the presumed leader. */
-    private static final Duration ROUTED_RESPONSE_TIMEOUT = Duration.ofMillis(1500);
+    /** No heartbeat covers the later hops of a routed call, so one that takes this long is accompanied by probes. */
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(700);
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
 
     /**
      * While no leader is known, at most one request that cannot be resent leaves per interval. Retrying every waiting
@@ -39,6 +43,12 @@ public final class RoutingHomeClient implements HomeClient {
     private final RoleContext context;
     private final AtomicLong lastDiscoveryNanos;
     private volatile String presumedLeader = "";
+    private final Map<Address, CompletableFuture<Boolean>> runningProbes = new ConcurrentHashMap<>();
+
+    /** The way through a follower to a leader that is not responsive directly. */
+    private volatile @Nullable Address followerRoute;
+
+    private volatile @Nullable Long unreachableSinceNanos;
     private volatile boolean leaderUnknown;
     private volatile List<String> routeToHome = List.of();
 
@@ -73,8 +83,39 @@ public final class RoutingHomeClient implements HomeClient {
             if (!via.isEmpty()) {
                 return new Address(node, Role.LOG, via);
             }
+            Address route = followerRoute;
+            if (route != null && route.node().equals(node)) {
+                return route;
+            }
         }
         return null;
+    }
+
+    /** Returns whether the calls of this client have found no way to a log node for the whole timeout. */
+    private boolean recordMissingRoute() {
+        long nowNanos = context.loop().getNanoTime();
+        Long sinceNanos = unreachableSinceNanos;
+        if (sinceNanos == null) {
+            unreachableSinceNanos = nowNanos;
+            return false;
+        }
+        return nowNanos - sinceNanos > context.loop().scaleTimeout(LivenessTimeouts.HOME_ROUTE_TIMEOUT.toNanos());
+    }
+
+    /** Returns whether {@code target} answers as the leader. Concurrent callers share one probe. */
+    private CompletableFuture<Boolean> probeLeader(Address target) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        CompletableFuture<Boolean> running = runningProbes.putIfAbsent(target, result);
+        if (running != null) {
+            return running;
+        }
+        var _ = context.endpoint()
+                .call(target, Lane.CONTROL, new CommitProbe(), PROBE_TIMEOUT)
+                .whenComplete((_, failure) -> {
+                    runningProbes.remove(target);
+                    result.complete(failure == null);
+                });
+        return result;
     }
 
     private boolean tryAdmitWrite() {
@@ -101,7 +142,6 @@ public final class RoutingHomeClient implements HomeClient {
         private final boolean idempotent;
         private final Duration timeout;
         private final long deadlineNanos;
-        private volatile long reachableNanos = context.loop().getNanoTime();
         private volatile boolean redirected;
 
         Call(Lane lane, Request<R> request, boolean idempotent, Duration timeout) {
@@ -121,8 +161,7 @@ public final class RoutingHomeClient implements HomeClient {
             }
             Address target = selectTarget();
             if (target == null) {
-                if (context.loop().getNanoTime() - reachableNanos
-                        > context.loop().scaleTimeout(LivenessTimeouts.HOME_ROUTE_TIMEOUT.toNanos())) {
+                if (recordMissingRoute()) {
                     result.completeExceptionally(new ApiException(
                             503,
                             "unavailable_exception",
@@ -133,7 +172,7 @@ public final class RoutingHomeClient implements HomeClient {
                 }
                 return;
             }
-            reachableNanos = context.loop().getNanoTime();
+            unreachableSinceNanos = null;
             if (!idempotent && !tryAdmitWrite()) {
                 context.loop().schedule(RETRY_DELAY, this::startAttempt);
                 return;
@@ -141,6 +180,10 @@ public final class RoutingHomeClient implements HomeClient {
             CompletableFuture<R> attempt = watchAttempt(
                     context.endpoint().call(target, lane, request, Duration.ofNanos(remainingNanos)), target);
             attempt.whenComplete((response, failure) -> {
+                // A route that outlived its use would delay the next failover by the timeout of a probe.
+                if (failure == null ? target.via().isEmpty() : target.equals(followerRoute)) {
+                    followerRoute = null;
+                }
                 if (failure == null) {
                     presumedLeader = target.node();
                     leaderUnknown = false;
@@ -158,9 +201,19 @@ public final class RoutingHomeClient implements HomeClient {
                 return WatchedCall.watchNode(
                         context, target.node(), idempotent ? Duration.ZERO : heartbeatTimeout, attempt);
             }
-            EventLoop.Timer timer = context.loop().schedule(ROUTED_RESPONSE_TIMEOUT, () -> skipNode(target.node()));
-            attempt.whenComplete((_, _) -> timer.cancel());
-            return WatchedCall.watchNode(context, target.via().getFirst(), WRITE_HEARTBEAT_TIMEOUT, attempt);
+            CompletableFuture<R> watched =
+                    WatchedCall.watchNode(context, target.via().getFirst(), WRITE_HEARTBEAT_TIMEOUT, attempt);
+            EventLoop.Timer timer = context.loop()
+                    .schedulePeriodically(
+                            PROBE_INTERVAL,
+                            () -> probeLeader(target).thenAccept(leads -> {
+                                if (!leads) {
+                                    watched.completeExceptionally(new CallException(
+                                            "it does not answer as the leader through " + target.via(), true));
+                                }
+                            }));
+            watched.whenComplete((_, _) -> timer.cancel());
+            return watched;
         }
 
         private void handleFailure(String node, Throwable failure) {
@@ -187,6 +240,15 @@ public final class RoutingHomeClient implements HomeClient {
                 // A first hint to a responsive node is usually right.
                 if (redirected || !context.endpoint().isResponsive(hint)) {
                     leaderUnknown = true;
+                }
+                // The probe keeps requests away from a leader that has failed, which the follower has yet to notice.
+                if (!context.endpoint().isResponsive(hint) && context.endpoint().isResponsive(node)) {
+                    Address route = new Address(hint, Role.LOG, List.of(node));
+                    probeLeader(route).thenAccept(leads -> {
+                        if (leads) {
+                            followerRoute = route;
+                        }
+                    });
                 }
             } else {
                 skipNode(node);

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingHomeClientTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -96,6 +98,45 @@ class RoutingHomeClientTest {
         assertThat(runUntilDone(callLeader(false), 600)).isCompleted();
         channel.healLinks();
         assertThat(runUntilDone(callLeader(false), 150)).isCompleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abandonsARoutedCallWhoseLeaderHasFailed(boolean killed) {
+        channel.cutLinks("eu", "home");
+        client.setRouteToHome(List.of("asia-1"));
+        assertThat(runUntilDone(callLeader(true), 1000)).isCompleted();
+        channel.network.getProcess("home-3").pause();
+        CompletableFuture<?> write = callLeader(false);
+        CompletableFuture<?> probe = callLeader(true);
+        runUntilDone(probe, 300);
+        if (killed) {
+            channel.network.getProcess("home-3").kill();
+        }
+        leader = "home-1";
+
+        assertThat(runUntilDone(probe, 3000)).isCompleted();
+        assertThat(write).isCompletedExceptionally();
+    }
+
+    @Test
+    void reachesTheLeaderThroughAFollower() {
+        channel.network.setPartition((from, to) -> List.of(from, to).containsAll(List.of("eu-index", "home-3")));
+
+        assertThat(runUntilDone(callLeader(false), 1000)).isCompleted();
+        assertThat(runUntilDone(callLeader(false), 150)).isCompleted();
+    }
+
+    @Test
+    void failsAtOnceWhileHomeStaysUnreachable() {
+        channel.cutLinks("eu", "home");
+        assertThat(runUntilDone(callLeader(false), 3500)).isCompletedExceptionally();
+        assertThat(callLeader(false)).isCompletedExceptionally();
+
+        channel.healLinks();
+        assertThat(runUntilDone(callLeader(false), 600)).isCompleted();
+        channel.cutLinks("eu", "home");
+        assertThat(runUntilDone(callLeader(false), 2500)).isNotDone();
     }
 
     private CompletableFuture<?> callLeader(boolean idempotent) {

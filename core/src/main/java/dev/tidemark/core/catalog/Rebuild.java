@@ -3,6 +3,8 @@ package dev.tidemark.core.catalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,22 @@ public record Rebuild(
     public Rebuild withFallback(@Nullable Fallback newFallback) {
         return new Rebuild(
                 generation, state, manualCutover, cutoverRegions, error, heldRegions, newFallback, rollbackSeqNo);
+    }
+
+    /** Returns this rebuild with the new {@code region} released exactly if {@code templateRegion} is. */
+    public Rebuild addRegion(String region, String templateRegion) {
+        UnaryOperator<List<String>> adder = regions -> regions.contains(templateRegion)
+                ? Stream.concat(regions.stream(), Stream.of(region)).toList()
+                : regions;
+        return new Rebuild(
+                generation,
+                state,
+                manualCutover,
+                adder.apply(cutoverRegions),
+                error,
+                adder.apply(heldRegions),
+                fallback,
+                rollbackSeqNo);
     }
 
     /** Returns whether {@code region} may switch to the target generation of the index once it is ready. */

@@ -12,7 +12,9 @@ import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.home.api.BeginRebuildRequest;
 import dev.tidemark.home.api.GetCatalogRequest;
+import dev.tidemark.home.catalog.CatalogEditor;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -52,6 +54,13 @@ record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, E
                     "index [" + index.name()
                             + "] retains a generation for a rollback, which a change of its mapping would delete; DELETE /"
                             + index.name() + "/_rebuild/_previous releases it");
+        }
+        List<String> unreleasedRegions = CatalogEditor.listUnreleasedRegions(index);
+        if (!unreleasedRegions.isEmpty()) {
+            throw new ApiException(
+                    409,
+                    "rebuild_conflict_exception",
+                    "index [" + index.name() + "] waits for a manual cutover in " + unreleasedRegions);
         }
         byte[] body =
                 Json.MAPPER.writeValueAsBytes(Json.MAPPER.createObjectNode().set("mappings", mappings));

@@ -24,21 +24,24 @@ public final class RegionReadExecutor implements RegionReader {
     private final HedgeTimer hedgeTimer = new HedgeTimer();
     private final RetryBudget retryBudget = new RetryBudget();
     private final ReadMetrics metrics;
+    private final IndexNodeReachability reachability;
     private final RegionStatusPoller statusPoller;
 
     private RegionReadExecutor(RoleContext context, HomeClient home, Executor dispatcher) {
         this.context = context;
         staleAfterMs = context.settings().get(CoreSettings.STALE_AFTER).toMillis();
         metrics = ReadMetrics.registerMeters(context.metrics());
-        ExchangeClient exchangeClient = new ExchangeClient(context);
+        catalogs = new CatalogCache(context);
+        ExchangeClient exchangeClient = new ExchangeClient(context, catalogs::clearCatalogs);
         exchanges = new ExchangeBatcher(
                 context.loop(),
                 dispatcher,
                 context.settings().get(GatewaySettings.READ_BATCH_INTERVAL),
                 () -> ReadMetrics.timeFuture(context.loop(), metrics.exchange(), exchangeClient.exchange(Tick.ZERO)));
-        catalogs = new CatalogCache(context);
         router = new ReplicaRouter(context);
+        reachability = new IndexNodeReachability(context);
         statusPoller = RegionStatusPoller.start(context, status -> {
+            reachability.observeStatus(status);
             router.updateStatus(status);
             home.setRouteToHome(status.link().routeToHome());
             catalogs.fetchCatalog(status.point().catalogSeqNo());
@@ -60,12 +63,13 @@ public final class RegionReadExecutor implements RegionReader {
 
     @Override
     public Optional<RegionStatus> findRegionStatus() {
-        return statusPoller.findStatus();
+        return statusPoller.findStatus().map(reachability::removeUnreachableNodes);
     }
 
     /** A status says nothing about a later point, which may have passed a re-seed. */
     boolean hasHistoryMismatch(Tick point) {
-        return findRegionStatus()
+        return statusPoller
+                .findStatus()
                 .filter(status ->
                         status.link().historyMismatch() && status.point().seqNo() >= point.seqNo())
                 .isPresent();

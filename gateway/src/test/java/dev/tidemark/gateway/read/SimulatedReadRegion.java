@@ -107,6 +107,9 @@ final class SimulatedReadRegion {
     int roundCount = 1;
     RoundLimits<Acknowledgement> roundLimits = RoundLimits.createUnlimited();
 
+    /** The relay that reaches no index node. */
+    String cutRelay = "";
+
     private final Map<String, IndexNode> indexNodes = new TreeMap<>();
     private final List<RegionReader> readers = new ArrayList<>();
     private final Map<String, Long> pauseNanosByNode = new HashMap<>();
@@ -114,6 +117,7 @@ final class SimulatedReadRegion {
     private final IndexMetadata index;
     private final EventLoop clientLoop;
     private Tick point = new Tick(1, 1, 1);
+    private Catalog catalog;
 
     /** {@code placement} has the index nodes of each shard. */
     SimulatedReadRegion(int gatewayCount, List<List<String>> placement) {
@@ -146,9 +150,8 @@ final class SimulatedReadRegion {
                 Generation.Source.HOME,
                 Map.of("eu", placement));
         index = new IndexMetadata(1, "items", List.of(generation), Map.of("eu", 1), null);
-        Catalog catalog =
-                new Catalog(1, History.EMPTY.appendEpoch(EPOCH_ID, 1), topology, List.of(index), Settings.DEFAULTS);
-        RELAYS.forEach(relay -> startRelay(relay, catalog));
+        catalog = new Catalog(1, History.EMPTY.appendEpoch(EPOCH_ID, 1), topology, List.of(index), Settings.DEFAULTS);
+        RELAYS.forEach(this::startRelay);
         indexNodes.forEach((name, node) -> {
             RoleContext context = network.startRole(name, Role.INDEX, Settings.DEFAULTS);
             context.endpoint()
@@ -209,7 +212,15 @@ final class SimulatedReadRegion {
         return Objects.requireNonNull(indexNodes.get(name));
     }
 
-    private void startRelay(String name, Catalog catalog) {
+    /** Returns the first catalog of another history, which repeats the positions from the beginning. */
+    Catalog replaceHistory() {
+        catalog = new Catalog(
+                1, History.EMPTY.appendEpoch(EPOCH_ID + 1, 1), catalog.topology(), List.of(), Settings.DEFAULTS);
+        point = new Tick(1, 1, 1);
+        return catalog;
+    }
+
+    private void startRelay(String name) {
         RoleContext relay = network.startRole(name, Role.RELAY, Settings.DEFAULTS);
         relay.endpoint()
                 .onRequest(CatalogRequest.class, relay.loop(), (_, _) -> CompletableFuture.completedFuture(catalog));
@@ -223,7 +234,15 @@ final class SimulatedReadRegion {
                         Exchange.class,
                         relay.loop(),
                         (_, _) -> CompletableFuture.completedFuture(new RegisterValue(
-                                name, point, Map.of(), VotingSet.UNKNOWN, false, true, 0L, listLaggingReplicas())));
+                                name,
+                                point,
+                                Map.of(),
+                                VotingSet.UNKNOWN,
+                                false,
+                                true,
+                                0L,
+                                listLaggingReplicas(),
+                                catalog.history().getLastEpochId())));
     }
 
     private List<LaggingReplica> listLaggingReplicas() {
@@ -247,7 +266,8 @@ final class SimulatedReadRegion {
             }
         }
         LinkStatus link = new LinkStatus(null, null, List.of(), 5, 0, 0, 0, false);
-        return new RegionStatus("eu", relay, point, 0L, Map.of(), link, replicas, List.of());
+        return new RegionStatus("eu", relay, point, 0L, Map.of(), link, replicas, List.of())
+                .withoutNodes(relay.equals(cutRelay) ? List.copyOf(indexNodes.keySet()) : List.of());
     }
 
     /** Starts reads on random gateways, evenly spaced in time, until the returned timer is cancelled. */

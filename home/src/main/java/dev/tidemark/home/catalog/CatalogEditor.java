@@ -77,8 +77,11 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
     public Catalog beginRebuild(String name, Layout layout, RebuildOptions options, Predicate<String> reachable) {
         IndexMetadata index = catalog.getIndex(name);
         int targetNumber = index.getTargetGeneration().publicNumber();
-        List<String> buildingRegions =
-                listBuildingRegions(index).stream().filter(reachable).toList();
+        // Until a region has switched, it is unknown whether the documents fit the target, so it cannot be the
+        // fallback.
+        List<String> buildingRegions = listBuildingRegions(index).stream()
+                .filter(reachable.or(_ -> isRebuildRevocable(index)))
+                .toList();
         if (!buildingRegions.isEmpty()) {
             throw createConflict(index, "is still building generation " + targetNumber + " in " + buildingRegions);
         }
@@ -88,15 +91,26 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         // The generation that it replaces must not count as load, or the cutover would be followed by moves.
         generations.add(new CatalogEditor(deleteIndex(index.name()), seqNo, replicaCountsByRegion)
                 .createGeneration(number, layout, options.source()));
-        List<String> heldRegions = listBuildingRegions(index).stream()
-                .filter(region -> !getRebuild(index).allowsCutover(region))
-                .toList();
+        List<String> heldRegions = listUnreleasedRegions(index);
         boolean retains = options.manualCutover() || options.keepPrevious().isPositive();
         Rebuild.Fallback fallback = new Rebuild.Fallback(
                 index.getTargetGeneration().number(),
                 retains ? options.keepPrevious().toMillis() : null);
+        // The new layout derives from one for which the held regions were never released.
+        List<String> cutoverRegions = options.manualCutover() || heldRegions.isEmpty()
+                ? List.of()
+                : catalog.topology().listRegions().stream()
+                        .filter(region -> !heldRegions.contains(region))
+                        .toList();
         Rebuild rebuild = new Rebuild(
-                number, Rebuild.State.STARTED, options.manualCutover(), List.of(), null, heldRegions, fallback, 0);
+                number,
+                Rebuild.State.STARTED,
+                options.manualCutover() || !heldRegions.isEmpty(),
+                cutoverRegions,
+                null,
+                heldRegions,
+                fallback,
+                0);
         return putRebuild(index, generations, index.activeGenerations(), rebuild);
     }
 
@@ -316,6 +330,13 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
         return index.activeGenerations().entrySet().stream()
                 .filter(entry -> entry.getValue() != index.getTargetGeneration().number())
                 .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns the regions that wait for an operator before they switch to the target generation. */
+    public static List<String> listUnreleasedRegions(IndexMetadata index) {
+        return listBuildingRegions(index).stream()
+                .filter(region -> !getRebuild(index).allowsCutover(region))
                 .toList();
     }
 

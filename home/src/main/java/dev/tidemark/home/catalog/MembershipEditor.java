@@ -210,18 +210,22 @@ public final class MembershipEditor {
         return topology.getState(node);
     }
 
-    /** The new region serves the generation that home serves, and takes part in a running rebuild from there. */
+    /** The new region takes part in a rebuild as a region does that waits for its release, or else as home does. */
     private Catalog placeIndex(Catalog base, IndexMetadata index, String region) {
+        String templateRegion =
+                CatalogEditor.listUnreleasedRegions(index).stream().findFirst().orElse(topology.homeRegion());
         Map<String, Integer> activeGenerations = new LinkedHashMap<>(index.activeGenerations());
-        activeGenerations.put(
-                region, index.getActiveGeneration(topology.homeRegion()).number());
+        activeGenerations.put(region, index.getActiveGeneration(templateRegion).number());
         List<Generation> generations = index.generations().stream()
                 .map(generation -> generation.withPlacement(
                         region,
                         ShardPlacement.placeShards(base, generation.layout(), editor.resolveReplicaCounts())
                                 .getOrDefault(region, List.of())))
                 .toList();
-        IndexMetadata placed = index.withGenerations(generations, activeGenerations, index.rebuild());
+        IndexMetadata placed = index.withGenerations(
+                generations,
+                activeGenerations,
+                index.rebuild() == null ? null : index.rebuild().addRegion(region, templateRegion));
         return createCatalog(
                 base.topology(),
                 base.indexes().stream()

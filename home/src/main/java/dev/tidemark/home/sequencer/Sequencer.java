@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class Sequencer {
     private static final long MAX_PENDING_BYTES = FixedPool.PENDING_WRITES.getBytes();
     private static final long MAX_RECENT_BYTES = FixedPool.RECENT_WRITES.getBytes();
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(2);
+    private static final Duration STORE_RETRY_DELAY = Duration.ofMillis(100);
 
     /** The requests with deferred checks share their threads in turns of this length. */
     private static final Duration DEFERRED_CHECK_QUANTUM = Duration.ofMillis(100);
@@ -264,7 +266,10 @@ public final class Sequencer {
         }
         switch (resolution) {
             case Resolution.Unchanged(WriteResult result) -> completeItem(item, result);
-            case Resolution.Deferred _ -> deferRequest(item);
+            case Resolution.Deferred _ ->
+                suspendRequest(item, operations -> runDeferredChecks(item.request(), operations));
+            case Resolution.StoreFailed _ ->
+                suspendRequest(item, _ -> term.loop().schedule(STORE_RETRY_DELAY, () -> resumeRequest(item.request())));
             case Resolution.Changed change -> {
                 DocumentRecord record = change.createRecord(proposer.getNextSeqNo());
                 DocumentState state = change.createState(record.seqNo());
@@ -285,15 +290,23 @@ public final class Sequencer {
         }
     }
 
-    /** Takes the request of {@code item} out of the queue and the slices until its expensive checks have run. */
-    private void deferRequest(Item item) {
+    /** Takes the request of {@code item} out of the queue and the slices, and passes its remaining operations to {@code resumer}. */
+    private void suspendRequest(Item item, Consumer<List<WriteOperation>> resumer) {
         PendingRequest request = item.request();
         if (request.hasTimedOut()) {
             completeItem(item, timeoutResult);
             return;
         }
         queue.removeRequest(request);
-        List<WriteOperation> operations = request.withdrawItemsFrom(item);
+        resumer.accept(request.withdrawItemsFrom(item));
+    }
+
+    private void resumeRequest(PendingRequest request) {
+        queue.addRequest(request);
+        sequenceSlices();
+    }
+
+    private void runDeferredChecks(PendingRequest request, List<WriteOperation> operations) {
         WriteSchema checkedSchema = refreshSchema();
         term.deferredCheckWorkers().execute(() -> {
             long startNanos = term.loop().getNanoTime();
@@ -303,10 +316,7 @@ public final class Sequencer {
                         checkedSchema,
                         () -> term.loop().getNanoTime() - startNanos < DEFERRED_CHECK_QUANTUM.toNanos()));
             }
-            term.loop().execute(() -> {
-                queue.addRequest(request);
-                sequenceSlices();
-            });
+            term.loop().execute(() -> resumeRequest(request));
         });
     }
 

@@ -120,7 +120,8 @@ final class WritePreparer {
         } catch (SourceChecks.DeferredException _) {
             return DEFERRED_WRITE;
         } catch (ApiException e) {
-            return new PreparedWrite(null, 0, Resolution.ofFailure(e), 0);
+            return new PreparedWrite(
+                    null, 0, e.getStatus() >= 500 ? new Resolution.StoreFailed() : Resolution.ofFailure(e), 0);
         }
     }
 

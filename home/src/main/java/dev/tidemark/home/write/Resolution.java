@@ -39,6 +39,9 @@ public sealed interface Resolution {
     /** The write needs a check that {@link SourceChecks} has deferred. */
     record Deferred() implements Resolution {}
 
+    /** The document cannot be read. That ends the term, and the next leader gets the write. */
+    record StoreFailed() implements Resolution {}
+
     /** Omits the middle of a long reason, because the reasons of a whole request can share one Raft entry. */
     static Resolution ofFailure(ApiException failure) {
         String reason = failure.getReason();

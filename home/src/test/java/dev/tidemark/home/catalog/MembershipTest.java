@@ -345,6 +345,27 @@ class MembershipTest {
         assertThat(catalog.topology()).isEqualTo(before.topology());
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 2"})
+    void releasesANewRegionOnlyIfEveryOtherIsReleased(boolean releasesAll, int expectedGeneration) {
+        createIndex("items", 2, 1);
+        catalog = createEditor()
+                .beginRebuild(
+                        "items",
+                        new Layout(4, 0, false, "{}", "{}"),
+                        new RebuildOptions(Generation.Source.LOCAL, true),
+                        _ -> true);
+        catalog = createEditor().allowCutover("items", releasesAll ? null : "us");
+        catalog = createEditor().cutOverRegion(catalog.getIndex("items"), "us");
+
+        change(editor -> editor.addNodes(IntStream.range(0, 3)
+                .mapToObj(i -> createNode("ap-" + i, "ap", Role.RELAY, Role.INDEX, Role.GATEWAY))
+                .toList()));
+
+        assertThat(catalog.getIndex("items").getActiveGeneration("ap").number()).isEqualTo(expectedGeneration);
+        assertThat(catalog.getIndex("items").rebuild().allowsCutover("ap")).isEqualTo(releasesAll);
+    }
+
     @Test
     void refusesInvalidNodes() {
         assertThatThrownBy(() -> addNode("ap-1", "ap", Role.RELAY, Role.INDEX, Role.GATEWAY))

@@ -259,6 +259,23 @@ class RebuildTest {
     }
 
     @Test
+    void anAutomaticRebuildDoesNotReleaseARegionThatWaitsForAManualCutover() {
+        beginRebuild("{'cutover':'manual'}");
+        home.call(new AllowCutoverRequest(INDEX_NAME, "us"));
+        home.simulation.runFor(Duration.ofSeconds(5));
+        assertFailure(new BeginRebuildRequest(INDEX_NAME, encodeJson("{}")), 409);
+        reportReady("us");
+
+        beginRebuild("{}");
+        List.of("us", "eu").forEach(this::reportReady);
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 3, "eu", 1));
+
+        home.call(new AllowCutoverRequest(INDEX_NAME, "eu"));
+        reportReady("eu");
+        assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 3, "eu", 3));
+    }
+
+    @Test
     void acceptsANewFieldOfAStrictMappingOnceARegionServesIt() {
         beginRebuild("{'confirm_field_changes':['price'],'mappings':{'dynamic':'strict'}}");
         List.of("us", "eu").forEach(this::reportReady);

@@ -76,6 +76,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
     /** While true, the log refuses new entries and commits those that it has, as before a handover. */
     boolean draining;
 
+    /** While true, every lookup fails. */
+    boolean storeFailed;
+
     /** The log nodes whose removal from the group is committed. */
     final Set<String> formerMembers = new HashSet<>();
 
@@ -305,6 +308,9 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
 
     @Override
     public DocumentState readDocument(DocumentKey key, boolean withSource) {
+        if (storeFailed) {
+            throw ApiException.unavailable("the store has failed");
+        }
         if (store != null) {
             return store.readDocument(key, withSource);
         }

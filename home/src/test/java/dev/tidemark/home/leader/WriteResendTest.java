@@ -223,4 +223,20 @@ class WriteResendTest {
                 .isGreaterThanOrEqualTo(
                         home.awaitResponse(write).results().getFirst().seqNo());
     }
+
+    @Test
+    void theNextLeaderSavesAWriteThatMetAFailedStore() {
+        startHome(1);
+        home.storeFailed = true;
+        var results =
+                createSender(home::send).sendRequest(new WriteRequest(List.of(createIndexWrite("a", "{}"))), TIMEOUT);
+        home.simulation.runFor(Duration.ofSeconds(1));
+        home.changeLeader();
+        home.storeFailed = false;
+
+        assertThat(home.awaitResponse(results))
+                .extracting(WriteResult::getHttpStatus)
+                .containsExactly(201);
+        assertThat(listSavedSeqNos("a")).hasSize(1);
+    }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.rig.simulation;
 
+import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.ShardFilter;
@@ -55,6 +56,9 @@ final class OrderChecker extends Checker {
                 .filter(record -> !(record instanceof DocumentRecord document)
                         || (document.indexId() == filter.indexId()
                                 && filter.range().contains(HashRange.hashId(document.id()))))
+                .map(record -> record instanceof CatalogRecord(var catalog)
+                        ? new CatalogRecord(catalog.withoutIndexes())
+                        : record)
                 .toList();
         List<LogRecord> actual = batch.decodeRecords();
         if (batch.firstSeqNo() != seqNo + 1 || !CommittedHistory.matchRecords(expected, actual)) {

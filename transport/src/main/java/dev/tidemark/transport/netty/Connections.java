@@ -141,6 +141,7 @@ final class Connections {
     private Peer createPeer(NodeSpec node) {
         boolean remote = isRemote(node);
         return new Peer(
+                remote,
                 remote ? wanConnectionCount : 1,
                 (remote ? wanHeartbeatTimeout : heartbeatTimeout).multipliedBy(timerScale),
                 lane -> new Dialer(

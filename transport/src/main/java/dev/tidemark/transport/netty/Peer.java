@@ -2,6 +2,7 @@ package dev.tidemark.transport.netty;
 
 import dev.tidemark.transport.Lane;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The outbound connections to one other node. Thread-safe. */
 final class Peer {
+    /**
+     * Between regions, requests up to each of these sizes, and the larger ones, have a connection of their own. A single write then
+     * does not wait until other clients' bulks have crossed the link.
+     */
+    private static final long[] REQUEST_SIZE_LIMITS = {32 << 10, 320 << 10};
+
     private final Map<Lane, List<Dialer>> dialersByLane = new EnumMap<>(Lane.class);
     private final Dialer controlDialer;
     private final Duration heartbeatTimeout;
@@ -19,10 +26,14 @@ final class Peer {
     private volatile boolean monitored;
     private volatile long monitoringStartNanos;
 
-    Peer(int stripeCount, Duration heartbeatTimeout, Function<Lane, Dialer> dialerFactory) {
+    Peer(boolean remote, int stripeCount, Duration heartbeatTimeout, Function<Lane, Dialer> dialerFactory) {
         this.heartbeatTimeout = heartbeatTimeout;
         for (Lane lane : Lane.values()) {
-            int count = lane == Lane.LIVE || lane == Lane.BULK ? stripeCount : 1;
+            int count = switch (lane) {
+                case CONTROL -> 1;
+                case REQUEST -> remote ? REQUEST_SIZE_LIMITS.length + 1 : 1;
+                case LIVE, BULK -> stripeCount;
+            };
             dialersByLane.put(
                     lane,
                     Stream.generate(() -> dialerFactory.apply(lane))
@@ -42,6 +53,12 @@ final class Peer {
         List<Dialer> dialers = listDialers(lane);
         if (dialers.size() == 1) {
             return dialers.getFirst().acquireConnection();
+        }
+        if (lane == Lane.REQUEST) {
+            long sizeClass = Arrays.stream(REQUEST_SIZE_LIMITS)
+                    .filter(limit -> frameBytes > limit)
+                    .count();
+            return dialers.get((int) sizeClass).acquireConnection();
         }
         int offset = Math.floorMod(nextStripe.getAndIncrement(), dialers.size());
         Connection best = null;

@@ -234,6 +234,19 @@ class NettyTransportTest {
     }
 
     @Test
+    void doesNotQueueASmallRequestBehindALargeOneBetweenRegions() throws IOException {
+        settings = new Settings(Map.of("transport.max_outbound_bytes", "1mb"));
+        Endpoint client = startNode("a");
+        try (var _ = new ServerSocket(topology.getNode("c").port(), 10, LOOPBACK)) {
+            callEcho(client, getAddress("c"), new byte[1 << 20]);
+            var small = client.call(getAddress("c"), Lane.REQUEST, new EchoRequest(new byte[1]), Duration.ofMillis(50));
+            assertThat(getFailure(callEcho(client, getAddress("c"), new byte[1 << 20])))
+                    .hasMessageContaining("is full");
+            assertThat(getFailure(small)).hasMessageNotContaining("is full");
+        }
+    }
+
+    @Test
     void refusesANodeOfAnotherCluster() {
         Endpoint client = startNode("a");
         startNode("b", "other-cluster").onRequest(EchoRequest.class, Runnable::run, NettyTransportTest::echo);
