@@ -8,7 +8,7 @@ that replayed it after the upgrade. Hits differed at one watermark.
 **Cause:** Replicas applied the limits of 0.2.0 to generations of every indexing version.
 
 **Fix:** The limits now belong to the indexing version. Home holds a new write to the newest ones, and a replica only to
-those of its generation. The step limit of bug 36 therefore begins version 3.
+those of its generation. The step limit of bug 36 at first began a version 3, which caused bug 135.
 
 Version 1 keeps a ceiling of 16,000,000 tokens and 16 Mi filtered characters, because 0.1.0 could save a document that
 exhausts any heap. A document above it that a large heap did index still differs. So does a replica that 0.2.0 has already

@@ -21,9 +21,8 @@ queue, other threads run and record the checks (`SourceChecks`), and the request
 alike with the lookaheads, and of 9,785 repeated HTML fragments of 40 kB that were estimated as linear, the slowest took 15
 ms.
 
-**Cost:** Not measured. Custom analyzers make at least one more call per token. Documents over about 16 kB with `html_strip`
-are analyzed once more at home and on replicas. The expensive documents of one request are checked by one thread. New
-definitions cannot use the flag `x` or `\c\` in a pattern. Indexing version 3.
+**Cost:** Not measured. Custom analyzers make at least one more call per token. Documents over about 8 kB with `html_strip` are analyzed once more at home. The expensive documents of one request are checked by one thread. New
+definitions cannot use the flag `x` or `\c\` in a pattern. Bugs 135 and 141 revised this fix.
 
 **Rejected or tried in vain:** A time limit: replicas would disagree. Taking slices out of order: small requests share a
 slice with the slow one, and a bulk occupies every worker. Charging `html_strip` the rest of the text for each `<`: that

@@ -12,5 +12,6 @@ its history.
 **Tests:** `DecodedBatchTest`; the script `rebuild_large_definition_stalls_region`: active after 9 s, and another index's
 write invisible for 1.3 s at most.
 
-**Cost:** None known. A definition over 2 MB still gets 400 at a rebuild, because both generations count against the
+**Cost:** The simulation's checker expected whole catalogs in shard streams, and failed until it was updated.
+ A definition over 2 MB still gets 400 at a rebuild, because both generations count against the
 catalog's 4 MB.

@@ -13,8 +13,8 @@ rollback. A replica now indexes the mapped fields of such a document. It still r
 **Tests:** `RebuildTest.acceptsANewFieldOfAStrictMappingOnceARegionServesIt`, `BufferSegmentTest`; the script
 `rebuild_put_mapping`.
 
-**Cost:** A replica of 0.2.0 stores such a document unindexed, so a strict mapping must not be extended during the rolling
-upgrade. A value that only a widened type can hold still waits for the last region, which could not index it.
+**Cost:** The first version was wrong beside replicas of 0.2.0 (bug 133). After a rollback to the old generation, such a
+document fails the next rebuild, which names it, unless that maps the field. A value that only a widened type can hold still waits for the last region, which could not index it.
 
 **Rejected or tried in vain:** Acknowledging only after every region has switched: one outage would block all mapping
 changes.

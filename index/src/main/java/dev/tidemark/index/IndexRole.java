@@ -118,7 +118,7 @@ public final class IndexRole implements ShardViews, AutoCloseable {
             storage.expireVerifiedBlocks();
             lastExpiryNanos = nowNanos;
         }
-        return replicas.acquireTick(shard, seqNo)
+        return replicas.acquireSearchableTick(shard, seqNo)
                 .map(tick -> new SnapshotView(
                         shard,
                         tick.layout(),

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,7 @@ public final class TopologyGossip {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-    record TopologyRequest(long knownSeqNo) implements Request<TopologyResponse> {
+    record TopologyRequest(long knownSeqNo, int featureVersion) implements Request<TopologyResponse> {
         @Override
         public Class<TopologyResponse> getResponseType() {
             return TopologyResponse.class;
@@ -38,19 +39,21 @@ public final class TopologyGossip {
     }
 
     /** {@code snapshot} is present if it is newer than the requester's. */
-    record TopologyResponse(long knownSeqNo, @Nullable Snapshot snapshot) {}
+    record TopologyResponse(long knownSeqNo, @Nullable Snapshot snapshot, int featureVersion) {}
 
     record TopologyUpdate(Snapshot snapshot) implements Message {}
 
     private final RoleContext context;
     private final Membership membership;
     private final StateFile<Snapshot> file;
+    private final Set<String> reachedPeers = ConcurrentHashMap.newKeySet();
     private Snapshot storedSnapshot;
     private int peerIndex;
 
     private TopologyGossip(RoleContext context, Disk disk) {
         this.context = context;
         membership = context.membership();
+        membership.observeFeatureVersion(context.node().name(), Membership.FEATURE_VERSION);
         file = createFile(disk);
         storedSnapshot = membership.getSnapshot();
         peerIndex = context.node().name().hashCode();
@@ -92,10 +95,11 @@ public final class TopologyGossip {
     /** {@code context} must have the endpoint of {@link #getGossipRole}. */
     public static void start(RoleContext context, Disk disk) {
         TopologyGossip gossip = new TopologyGossip(context, disk);
-        context.endpoint().onRequest(TopologyRequest.class, context.loop(), (_, request) -> {
+        context.endpoint().onRequest(TopologyRequest.class, context.loop(), (sender, request) -> {
+            context.membership().observeFeatureVersion(sender.node(), request.featureVersion());
             Snapshot own = context.membership().getSnapshot();
-            return CompletableFuture.completedFuture(
-                    new TopologyResponse(own.seqNo(), own.seqNo() > request.knownSeqNo() ? own : null));
+            return CompletableFuture.completedFuture(new TopologyResponse(
+                    own.seqNo(), own.seqNo() > request.knownSeqNo() ? own : null, Membership.FEATURE_VERSION));
         });
         context.endpoint()
                 .onMessage(
@@ -117,6 +121,10 @@ public final class TopologyGossip {
     private void runRound() {
         storeSnapshot();
         List<NodeSpec> peers = listPeers();
+        // A leader must soon know the feature version of every node.
+        peers.stream()
+                .filter(peer -> peer.hasRole(Role.LOG) && !reachedPeers.contains(peer.name()))
+                .forEach(this::exchangeTopology);
         if (!peers.isEmpty()) {
             exchangeTopology(peers.get(Math.floorMod(peerIndex++, peers.size())));
         }
@@ -162,9 +170,15 @@ public final class TopologyGossip {
     private void exchangeTopology(NodeSpec peer) {
         Address address = new Address(peer.name(), getGossipRole(peer));
         Snapshot own = membership.getSnapshot();
-        context.endpoint()
-                .call(address, Lane.CONTROL, new TopologyRequest(own.seqNo()), TIMEOUT)
-                .thenAccept(response -> {
+        var _ = context.endpoint()
+                .call(address, Lane.CONTROL, new TopologyRequest(own.seqNo(), Membership.FEATURE_VERSION), TIMEOUT)
+                .whenComplete((response, failure) -> {
+                    if (failure != null) {
+                        reachedPeers.remove(peer.name());
+                        return;
+                    }
+                    reachedPeers.add(peer.name());
+                    membership.observeFeatureVersion(peer.name(), response.featureVersion());
                     if (response.snapshot() != null) {
                         membership.offerSnapshot(response.snapshot());
                     } else if (response.knownSeqNo() < own.seqNo()) {

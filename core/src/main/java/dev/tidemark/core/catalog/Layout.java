@@ -16,7 +16,7 @@ public record Layout(
         String mappingsJson,
         int indexingVersion) {
     /** The {@code indexingVersion} of new generations. docs/formats.md lists the differences between versions. */
-    public static final int CURRENT_INDEXING_VERSION = 3;
+    public static final int CURRENT_INDEXING_VERSION = 2;
 
     public Layout {
         // A catalog of format version 2 lacks the component.

@@ -1,14 +1,22 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The newest topology that a node has seen: its configuration's, until it learns that of a catalog. Thread-safe. */
 public final class Membership {
+    /** What this build announces. Release 0.2.0 announces none; from 1, a replica skips only the field that {@code dynamic: strict} forbids. */
+    public static final int FEATURE_VERSION = 1;
+
     /** The topology of the catalog at {@code seqNo} of {@code history}; at 0, that of a configuration file. */
     public record Snapshot(long seqNo, History history, Topology topology) {}
 
+    private final Map<String, Integer> featureVersionsByNode = new ConcurrentHashMap<>();
     private final Predicate<Topology> acceptable;
     private volatile Snapshot snapshot;
     /** That of {@code snapshot}, with the log nodes of a restored home if one is known. */
@@ -42,6 +50,18 @@ public final class Membership {
 
     public Snapshot getSnapshot() {
         return snapshot;
+    }
+
+    public void observeFeatureVersion(String node, int version) {
+        featureVersionsByNode.put(node, version);
+    }
+
+    /** Returns whether every node with {@code role} that is not drained has announced at least {@code version} to this process. */
+    public boolean hasFeatureVersion(Role role, int version) {
+        Topology current = getTopology();
+        return current.nodes().stream()
+                .filter(node -> node.hasRole(role) && current.getState(node.name()) != NodeState.DRAINED)
+                .allMatch(node -> featureVersionsByNode.getOrDefault(node.name(), 0) >= version);
     }
 
     /** Passes each newer catalog that a local role uses to {@code listener}, which must not block. */

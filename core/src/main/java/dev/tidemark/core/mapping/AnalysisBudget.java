@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * input alone, so that all nodes accept the same documents. A step also counts against every enclosing budget. Not thread-safe.
  */
 public final class AnalysisBudget {
-    /** Part of the indexing version, as is every number of steps. */
     static final long MAX_STEP_COUNT = 250_000_000;
+
+    private static final long MAX_QUERY_STEP_COUNT = 25_000_000;
 
     private static final ScopedValue<AnalysisBudget> CURRENT = ScopedValue.newInstance();
 
@@ -27,13 +28,27 @@ public final class AnalysisBudget {
 
     /** Calls {@code task}, and ends it with the exception of {@code failureFactory} after {@code stepCount} steps. */
     public static <T> T callWithin(long stepCount, Supplier<RuntimeException> failureFactory, Supplier<T> task) {
-        return ScopedValue.where(CURRENT, new AnalysisBudget(stepCount, failureFactory, 0))
-                .call(task::get);
+        return new AnalysisBudget(stepCount, failureFactory, 0).callTask(task);
     }
 
     /** Calls {@code task}, and ends it with status 400 after the steps that one document may take. */
     public static <T> T callLimited(String subject, Supplier<T> task) {
-        return callWithin(MAX_STEP_COUNT, () -> createLimitError(subject), task);
+        return callLimited(subject, MAX_STEP_COUNT, 0, task);
+    }
+
+    static <T> T callLimited(String subject, long stepCount, int exemptCharacterCount, Supplier<T> task) {
+        return new AnalysisBudget(stepCount, () -> createLimitError(subject, stepCount), exemptCharacterCount)
+                .callTask(task);
+    }
+
+    public static AnalysisBudget createQueryBudget() {
+        return new AnalysisBudget(
+                MAX_QUERY_STEP_COUNT, () -> createLimitError("the query texts", MAX_QUERY_STEP_COUNT), 0);
+    }
+
+    /** Calls {@code task} with the remaining steps of this budget. */
+    public <T> T callTask(Supplier<T> task) {
+        return ScopedValue.where(CURRENT, this).call(task::get);
     }
 
     /** For input that has passed its limits. {@code exemptCharacterCount} is the length to which character filters may expand any text. */
@@ -48,7 +63,7 @@ public final class AnalysisBudget {
     static AnalysisBudget getCurrent() {
         return CURRENT.isBound()
                 ? CURRENT.get()
-                : new AnalysisBudget(MAX_STEP_COUNT, () -> createLimitError("a text"), 0);
+                : new AnalysisBudget(MAX_STEP_COUNT, () -> createLimitError("a text", MAX_STEP_COUNT), 0);
     }
 
     void chargeSteps(long stepCount) {
@@ -65,8 +80,8 @@ public final class AnalysisBudget {
         return exemptCharacterCount;
     }
 
-    private static ApiException createLimitError(String subject) {
-        return ApiException.illegalArgument("the analysis of " + subject + " takes more than " + MAX_STEP_COUNT
+    private static ApiException createLimitError(String subject, long stepCount) {
+        return ApiException.illegalArgument("the analysis of " + subject + " takes more than " + stepCount
                 + " steps; shorten its texts and tokens, or use fewer filters");
     }
 }

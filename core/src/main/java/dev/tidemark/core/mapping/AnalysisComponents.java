@@ -38,8 +38,8 @@ import org.apache.lucene.analysis.th.ThaiTokenizer;
 final class AnalysisComponents {
     private static final int MAX_TOKEN_LENGTH = 255;
 
-    /** Its work can be quadratic, so a text of this length can exhaust the budget. */
-    private static final int HTML_STRIP_WEIGHT = (int) Math.sqrt(AnalysisBudget.MAX_STEP_COUNT);
+    /** Its work can be quadratic, so a text of a few kilobytes can exhaust its budget. */
+    private static final int HTML_STRIP_WEIGHT = (int) Math.sqrt(4.0 * AnalysisBudget.MAX_STEP_COUNT);
 
     /** The filter keeps every term, so this bounds its memory. */
     private static final int UNIQUE_WEIGHT = 12;

@@ -56,7 +56,13 @@ final class BoundedPattern {
 
     private final Pattern pattern;
     private final Pattern meteredPattern;
-    private final int stepWeight;
+
+    /** A character is compared with every element of a class. */
+    private final int readWeight;
+
+    /** After a probe, every alternative may fail without a read. */
+    private final int probeWeight;
+
     private final String replacement;
     private final long referenceCount;
     private final int maxMatchLength;
@@ -78,7 +84,8 @@ final class BoundedPattern {
         }
         pattern = Pattern.compile(regex, mask);
         meteredPattern = (mask & Pattern.LITERAL) != 0 ? pattern : addProbes(pattern, mask);
-        stepWeight = 1 + regex.length() / 32;
+        readWeight = 1 + Math.max(0, regex.lastIndexOf(']') - regex.indexOf('[')) / 128;
+        probeWeight = 1 + regex.length() / 32;
         checkReplacement();
         referenceCount =
                 replacement.chars().filter(character -> character == '$').count();
@@ -141,7 +148,10 @@ final class BoundedPattern {
         long outputLength = text.length();
         while (counted.matchStart <= text.length()) {
             int matchLength = 0;
-            if (matcher.region(counted.matchStart, text.length()).lookingAt()) {
+            counted.matching = false;
+            matcher.region(counted.matchStart, text.length());
+            counted.matching = true;
+            if (matcher.lookingAt()) {
                 matchLength = matcher.end() - counted.matchStart;
                 int longestGroup = matchLength;
                 for (int group = 1; group <= matcher.groupCount(); group++) {
@@ -177,6 +187,7 @@ final class BoundedPattern {
         private final AnalysisBudget budget;
         private long remainingStepCount;
         private int matchStart;
+        private boolean matching;
 
         CountedText(CharSequence text, AnalysisBudget budget) {
             this.budget = budget;
@@ -186,7 +197,7 @@ final class BoundedPattern {
 
         @Override
         public char charAt(int index) {
-            budget.chargeSteps(stepWeight);
+            budget.chargeSteps(readWeight);
             if (--remainingStepCount < 0) {
                 throw createLimitError("needs more than " + STEPS_PER_CHARACTER + " steps per character");
             }
@@ -198,7 +209,7 @@ final class BoundedPattern {
 
         @Override
         public int length() {
-            budget.chargeSteps(stepWeight);
+            budget.chargeSteps(matching ? probeWeight : 1);
             return text.length();
         }
 

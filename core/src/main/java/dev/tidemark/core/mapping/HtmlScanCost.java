@@ -6,6 +6,8 @@ package dev.tidemark.core.mapping;
  * of constructs that it may be in.
  */
 final class HtmlScanCost {
+    private static final long STEPS_PER_READ = 16;
+
     private static final int TAG = 1;
     private static final int SINGLE_QUOTED = 2;
     private static final int DOUBLE_QUOTED = 4;
@@ -18,7 +20,7 @@ final class HtmlScanCost {
 
     private HtmlScanCost() {}
 
-    /** Returns at least the number of characters that the scanner reads. */
+    /** Returns an upper bound on the steps of the scanner. */
     static long countSteps(String text) {
         int[] scanCounts = new int[STATE_COUNT];
         int activeCount = 0;
@@ -26,7 +28,7 @@ final class HtmlScanCost {
         boolean afterEquals = false;
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            stepCount += activeCount;
+            stepCount += STEPS_PER_READ * activeCount;
             if (character == '<' || (activeCount > 0 && ">'\"".indexOf(character) >= 0)) {
                 int[] nextCounts = new int[STATE_COUNT];
                 for (int state = 1; state < STATE_COUNT; state++) {

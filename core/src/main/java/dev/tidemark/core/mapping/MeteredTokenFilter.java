@@ -1,5 +1,6 @@
 package dev.tidemark.core.mapping;
 
+import dev.tidemark.core.ApiException;
 import java.io.IOException;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** Passes tokens through unchanged, and charges the {@link AnalysisBudget} for the filters that follow, before they run. */
 final class MeteredTokenFilter extends TokenFilter {
     static final int STEPS_PER_TOKEN = 8;
+
+    /** Stacked shingles could exhaust the heap within the steps of a saved document. */
+    private static final int MAX_GROWN_TERM_LENGTH = 1 << 20;
 
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
     private final @Nullable MeteredTokenFilter upstream;
@@ -39,6 +43,10 @@ final class MeteredTokenFilter extends TokenFilter {
             return false;
         }
         termLength = term.length();
+        if (upstream != null && termLength > MAX_GROWN_TERM_LENGTH && termLength > upstream.termLength) {
+            throw ApiException.illegalArgument(
+                    "the token filters make a term of more than " + MAX_GROWN_TERM_LENGTH + " characters");
+        }
         // Stemmers and normalizers move the rest of a term for each character that they delete.
         long stepCount = weight * (STEPS_PER_TOKEN + termLength + termLength * termLength / 1024);
         // A filter that splits a term scans or copies all of it for each part.

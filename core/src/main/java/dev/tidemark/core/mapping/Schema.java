@@ -35,6 +35,9 @@ public final class Schema {
 
     private static final int VERSION_1_MAX_CHARACTER_COUNT = 16 << 20;
 
+    /** More work than a write gets within its default timeout. It ends a rebuild that would never finish. */
+    private static final long MAX_SAVED_STEP_COUNT = 100 * AnalysisBudget.MAX_STEP_COUNT;
+
     /** Flow control absorbs an error of this factor in the cost, so that parsing a source again is not worthwhile. */
     private static final double MAX_IGNORED_WEIGHT = 2;
 
@@ -136,22 +139,34 @@ public final class Schema {
 
     /** Checks the tokens and steps of a new document. A source that is too short to reach either limit is not parsed. */
     public void checkLimits(String id, byte[] source) {
-        if (source.length * maxTokensPerByte > TokenCounter.MAX_TOKEN_COUNT
-                || source.length * maxStepsPerByte > AnalysisBudget.MAX_STEP_COUNT) {
+        checkCounts(id, source, TokenCounter.MAX_TOKEN_COUNT, AnalysisBudget.MAX_STEP_COUNT, 0);
+    }
+
+    /**
+     * Checks the limits up to which a replica indexes a document. Those of a new document would leave a saved one unindexed on the
+     * replicas that a later build replays or backfills.
+     */
+    public void checkSavedLimits(String id, byte[] source) {
+        checkCounts(
+                id,
+                source,
+                indexingVersion == 1 ? VERSION_1_MAX_TOKEN_COUNT : TokenCounter.MAX_TOKEN_COUNT,
+                MAX_SAVED_STEP_COUNT,
+                getExemptCharacterCount());
+    }
+
+    private void checkCounts(String id, byte[] source, int maxTokenCount, long maxStepCount, int exemptCharacterCount) {
+        if (source.length * maxTokensPerByte > maxTokenCount || source.length * maxStepsPerByte > maxStepCount) {
             AnalysisBudget.callLimited(
                     "document [" + id + "]",
-                    () -> countFields(id, source, new TokenCounter(id, analyzer, TokenCounter.MAX_TOKEN_COUNT)));
+                    maxStepCount,
+                    exemptCharacterCount,
+                    () -> countFields(id, source, new TokenCounter(id, analyzer, maxTokenCount)));
         }
     }
 
-    /** A later limit would leave a saved document unindexed on the replicas that a later build replays or backfills. */
-    private void checkLimitsOfIndexingVersion(String id, byte[] source) {
-        int maxTokenCount = indexingVersion == 1 ? VERSION_1_MAX_TOKEN_COUNT : TokenCounter.MAX_TOKEN_COUNT;
-        if (indexingVersion >= 3) {
-            checkLimits(id, source);
-        } else if (source.length * maxTokensPerByte > maxTokenCount) {
-            countFields(id, source, new TokenCounter(id, analyzer, maxTokenCount));
-        }
+    private int getExemptCharacterCount() {
+        return indexingVersion == 1 ? VERSION_1_MAX_CHARACTER_COUNT : 0;
     }
 
     private FieldCounter countFields(String id, byte[] source, FieldCounter counter) {
@@ -161,7 +176,7 @@ public final class Schema {
 
     /** Calls {@code task}, which analyzes the result of {@link #createDocument}, without the limits on other texts. */
     public <T, X extends Throwable> T callUnlimited(ScopedValue.CallableOp<T, X> task) throws X {
-        return AnalysisBudget.callUnlimited(indexingVersion == 1 ? VERSION_1_MAX_CHARACTER_COUNT : 0, task);
+        return AnalysisBudget.callUnlimited(getExemptCharacterCount(), task);
     }
 
     /** Returns about how many bytes of plain text are as much work to index as {@code source}, which is valid. */
@@ -195,7 +210,7 @@ public final class Schema {
     private List<IndexableField> addFields(
             String id, byte[] source, List<IndexableField> document, Consumer<ApiException> onStrictViolation) {
         return callUnlimited(() -> {
-            checkLimitsOfIndexingVersion(id, source);
+            checkSavedLimits(id, source);
             SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, document::add, onStrictViolation);
             return document;
         });

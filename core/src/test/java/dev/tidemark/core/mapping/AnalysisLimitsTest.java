@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -20,10 +21,9 @@ class AnalysisLimitsTest {
             {'filter': {'prefixes': {'type': 'edge_ngram', 'max_gram': 255}},
              'analyzer': {'default': {'tokenizer': 'standard', 'filter': 'prefixes'}}}""";
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void limitsThePrefixesOfLongWords(int indexingVersion) {
-        Schema schema = createSchema(PREFIX_ANALYSIS, createMultiFields("'type': 'text'", 32), indexingVersion);
+    @Test
+    void limitsThePrefixesOfLongWords() {
+        Schema schema = createSchema(PREFIX_ANALYSIS, createMultiFields("'type': 'text'", 32), 2);
 
         assertRejected(schema, "'" + ("x".repeat(255) + " ").repeat(40) + "'", "more than 2000000 tokens");
         assertAccepted(schema, "'" + "coat ".repeat(5_000) + "'");
@@ -106,7 +106,7 @@ class AnalysisLimitsTest {
                 createChainSchema(
                         "'filter': {'short': {'type': 'length', 'max': 10}}",
                         "'tokenizer': 'keyword', 'filter': 'short'",
-                        2),
+                        Layout.CURRENT_INDEXING_VERSION),
                 "'" + "a".repeat(900_000) + "'",
                 "steps");
     }
@@ -116,16 +116,28 @@ class AnalysisLimitsTest {
         Schema schema = createChainSchema(
                 "'filter': {'g': {'type': 'ngram', 'min_gram': 3, 'max_gram': 3}}",
                 "'tokenizer': 'keyword', 'filter': 'g'",
-                3);
+                2);
 
-        assertRejected(schema, "'" + "wool coat ".repeat(10_000) + "'", "more than 250000000 steps");
+        assertRejectedAtHome(schema, "'" + "wool coat ".repeat(12_000) + "'", "more than 250000000 steps");
         assertAccepted(schema, "'" + "wool coat ".repeat(500) + "'");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"<?", "<a <!--#", "<a \\u0022b=\\u0022"})
     void limitsTheRescansOfUnclosedTags(String fragment) {
-        assertRejected(createHtmlSchema(), "'" + fragment.repeat(100_000 / 5) + "'", "steps");
+        assertRejectedAtHome(createHtmlSchema(), "'" + fragment.repeat(12_000) + "'", "steps");
+    }
+
+    @Test
+    void acceptsALongTextUnderAPatternOfManyWords() {
+        String pattern = joinItems(100, i -> "blocked" + i).replace(',', '|');
+
+        assertAccepted(
+                createChainSchema(
+                        "'char_filter': {'p': {'type': 'pattern_replace', 'pattern': '" + pattern + "'}}",
+                        "'tokenizer': 'standard', 'char_filter': 'p'",
+                        2),
+                "'" + "wool coat ".repeat(10_000) + "'");
     }
 
     @Test
@@ -141,7 +153,7 @@ class AnalysisLimitsTest {
         Schema schema = createChainSchema(
                 "'filter': {'p': {'type': 'pattern_replace', 'pattern': '\\\\z" + element.repeat(45) + "\\\\A'}}",
                 "'tokenizer': 'standard', 'filter': 'p'",
-                3);
+                2);
 
         assertThatThrownBy(() -> AnalysisBudget.callWithin(
                         100_000, ArithmeticException::new, () -> schema.createDocument(createPut("'hello'"))))
@@ -153,10 +165,12 @@ class AnalysisLimitsTest {
         Schema schema = createChainSchema(
                 "'filter': {'s': {'type': 'shingle', 'min_shingle_size': 8, 'max_shingle_size': 8, 'output_unigrams': false}}",
                 "'tokenizer': 'standard', 'filter': [" + joinItems(12, _ -> "'s'") + "]",
-                3);
+                2);
         String text = "wool coat ".repeat(50);
 
-        assertRejected(schema, "'" + text + "'", "steps");
+        assertRejectedAtHome(schema, "'" + text + "'", "steps");
+        assertThatThrownBy(() -> schema.createDocument(createPut("'" + text + "'")))
+                .isInstanceOf(ApiException.class);
         assertThatThrownBy(() -> {
                     try (TokenStream tokens = schema.getAnalyzer().tokenStream("f", text)) {
                         tokens.reset();
@@ -168,10 +182,9 @@ class AnalysisLimitsTest {
 
     @Test
     void limitsTheMalformedValuesThatAreIgnored() {
-        Schema schema = createSchema("{}", createMultiFields("'type': 'long', 'ignore_malformed': true", 900), 3);
+        Schema schema = createSchema("{}", createMultiFields("'type': 'long', 'ignore_malformed': true", 900), 2);
 
-        assertThatThrownBy(() -> schema.createDocument(createPut("[" + "'x',".repeat(200) + "1]")))
-                .hasMessageContaining("steps");
+        assertRejectedAtHome(schema, "[" + "'x',".repeat(200) + "1]", "steps");
     }
 
     @Test
@@ -190,7 +203,7 @@ class AnalysisLimitsTest {
     }
 
     private static Schema createHtmlSchema() {
-        return createChainSchema("'filter': {}", "'tokenizer': 'standard', 'char_filter': 'html_strip'", 3);
+        return createChainSchema("'filter': {}", "'tokenizer': 'standard', 'char_filter': 'html_strip'", 2);
     }
 
     private static Schema createChainSchema(String components, String chain, int indexingVersion) {
@@ -201,10 +214,15 @@ class AnalysisLimitsTest {
     }
 
     private static void assertRejectedOnlyAtHome(Schema schema, String value, String reason) {
+        assertRejectedAtHome(schema, value, reason);
+        assertThat(schema.createDocument(createPut(value)))
+                .anyMatch(field -> field.name().equals("f"));
+    }
+
+    private static void assertRejectedAtHome(Schema schema, String value, String reason) {
         Put put = createPut(value);
         assertThatThrownBy(() -> schema.validateSource(put.id(), put.source(), 10))
                 .hasMessageContaining(reason);
-        assertThat(schema.createDocument(put)).anyMatch(field -> field.name().equals("f"));
     }
 
     private static String createSynonymAnalysis(String rule) {

@@ -21,7 +21,12 @@ public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Durat
 
     /** A client that has disconnected may go on to other changes, so its {@code change} is not sent any more. */
     CompletableFuture<CatalogResponse> callOnce(RestRequest request, CatalogChange change) {
-        return request.cancelOnDisconnect(changeSender.sendChange(change, getLeaderTimeout(request)));
+        return callOnce(request, change, changeSender.recordArrival());
+    }
+
+    CompletableFuture<CatalogResponse> callOnce(
+            RestRequest request, CatalogChange change, CatalogChangeSender.Arrival arrival) {
+        return request.cancelOnDisconnect(changeSender.sendChange(change, getLeaderTimeout(request), arrival));
     }
 
     /** For reads only: a transmission may reach the leader after the response. */

@@ -11,6 +11,7 @@ import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.region.RegionWaiter;
 import dev.tidemark.home.api.BeginRebuildRequest;
+import dev.tidemark.home.api.CatalogChangeSender;
 import dev.tidemark.home.api.GetCatalogRequest;
 import dev.tidemark.home.catalog.CatalogEditor;
 import java.time.Duration;
@@ -23,12 +24,13 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code PUT /{index}/_mapping}, which adds fields by a rebuild. It is acknowledged once this region serves them. */
 record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, Executor workers) {
     CompletableFuture<RestResponse> addMappings(RestRequest request) {
+        CatalogChangeSender.Arrival arrival = home.changeSender().recordArrival();
         ObjectNode additions = request.parseBodyObject();
         Duration timeout = home.getTimeout(request);
         return home.callIdempotent(request, new GetCatalogRequest())
                 .thenComposeAsync(
-                        response ->
-                                beginRebuild(request, response.catalog().getIndex(request.getIndexName()), additions),
+                        response -> beginRebuild(
+                                request, response.catalog().getIndex(request.getIndexName()), additions, arrival),
                         workers)
                 .thenCompose(index -> {
                     Predicate<ReadPoint> isServed = point -> servesMappings(point, index);
@@ -41,7 +43,7 @@ record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, E
 
     /** Returns the index with a target generation that has {@code additions}. If it has them already, no rebuild begins. */
     private CompletableFuture<IndexMetadata> beginRebuild(
-            RestRequest request, IndexMetadata index, ObjectNode additions) {
+            RestRequest request, IndexMetadata index, ObjectNode additions, CatalogChangeSender.Arrival arrival) {
         Layout layout = index.getTargetGeneration().layout();
         ObjectNode mappings = MappingChanges.addMappings(layout, additions, maxNestingDepth);
         if (mappings.equals(Layouts.renderMappings(layout))) {
@@ -65,7 +67,7 @@ record MappingUpdate(HomeCalls home, RegionWaiter waiter, int maxNestingDepth, E
         byte[] body =
                 Json.MAPPER.writeValueAsBytes(Json.MAPPER.createObjectNode().set("mappings", mappings));
         long beginSeqNo = index.getTargetGeneration().beginSeqNo();
-        return home.callOnce(request, new BeginRebuildRequest(index.name(), body, beginSeqNo))
+        return home.callOnce(request, new BeginRebuildRequest(index.name(), body, beginSeqNo), arrival)
                 .thenApply(begun -> begun.catalog().getIndex(index.name()));
     }
 

@@ -27,6 +27,9 @@ public final class CatalogChangeSender {
     /** A slower response makes the change appear older than it is, so that home may refuse it for a new index. */
     private static final Duration MAX_RESPONSE_DELAY = Duration.ofMillis(500);
 
+    /** When a client's request reached this node, and a position that was committed before. */
+    public record Arrival(long knownSeqNo, long nanoTime) {}
+
     private final RoleContext context;
     private final HomeClient home;
     private final EventLoop loop;
@@ -45,7 +48,16 @@ public final class CatalogChangeSender {
      * Cancelling the future ends the transmissions.
      */
     public CompletableFuture<CatalogResponse> sendChange(CatalogChange change, Duration timeout) {
-        Call call = new Call(change, timeout);
+        return sendChange(change, timeout, recordArrival());
+    }
+
+    public Arrival recordArrival() {
+        return new Arrival(context.membership().getSnapshot().seqNo(), loop.getNanoTime());
+    }
+
+    /** For a change that the gateway has derived from a request that arrived earlier. Its {@code timeout} began then. */
+    public CompletableFuture<CatalogResponse> sendChange(CatalogChange change, Duration timeout, Arrival arrival) {
+        Call call = new Call(change, timeout, arrival);
         call.fetchTimestamp();
         return call.outcome;
     }
@@ -54,8 +66,8 @@ public final class CatalogChangeSender {
     private final class Call {
         private final CompletableFuture<CatalogResponse> outcome = new CompletableFuture<>();
         private final UUID requestId = new UUID(senderId, requestCount.incrementAndGet());
-        private final long knownSeqNo = context.membership().getSnapshot().seqNo();
-        private final long arrivalNanos = loop.getNanoTime();
+        private final long knownSeqNo;
+        private final long arrivalNanos;
         private final Map<Long, Long> leaderArrivalNanosByEpoch = new HashMap<>();
         private final CatalogChange change;
         private final Lane lane;
@@ -64,7 +76,9 @@ public final class CatalogChangeSender {
         private long callStartNanos;
         private @Nullable Long unconfirmedAfterSeqNo;
 
-        Call(CatalogChange change, Duration timeout) {
+        Call(CatalogChange change, Duration timeout, Arrival arrival) {
+            knownSeqNo = arrival.knownSeqNo();
+            arrivalNanos = arrival.nanoTime();
             this.change = change;
             this.timeout = timeout;
             deadlineNanos = arrivalNanos + timeout.toNanos();

@@ -3,6 +3,7 @@ package dev.tidemark.home.leader;
 import dev.tidemark.channel.readpoint.RegionReport;
 import dev.tidemark.channel.uplink.CommitProbe;
 import dev.tidemark.channel.uplink.RelayAdmission;
+import dev.tidemark.core.config.Role;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.api.CatalogChange;
 import dev.tidemark.home.api.CatalogChangeRequest;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Passes the leader's requests to the current term, and declines them between terms. Thread-safe. */
 public final class LeaderService {
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration FEATURE_POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration STORE_POLL_INTERVAL = Duration.ofMillis(5);
 
     private final RoleContext context;
@@ -78,6 +80,7 @@ public final class LeaderService {
             reporter.publishSnapshot(
                     current == null ? ClusterReporter.Snapshot.createEmpty() : current.createSnapshot());
         });
+        loop.schedulePeriodically(FEATURE_POLL_INTERVAL, this::updateFeatures);
         registerMembershipHandlers();
         registerGauge("tidemark.home.leader", _ -> 1);
         registerGauge(
@@ -90,7 +93,17 @@ public final class LeaderService {
 
     /** Starts a term after {@code applied}, all of which the store must show. */
     public void startTerm(LeaderTerm term, AppliedState applied) {
-        loop.execute(() -> leader = new Leader(term, applied, store, timeline));
+        loop.execute(() -> {
+            leader = new Leader(term, applied, store, timeline);
+            updateFeatures();
+        });
+    }
+
+    private void updateFeatures() {
+        Leader current = leader;
+        if (current != null) {
+            current.getSequencer().setRelaxesStrict(context.membership().hasFeatureVersion(Role.INDEX, 1));
+        }
     }
 
     public void endTerm() {

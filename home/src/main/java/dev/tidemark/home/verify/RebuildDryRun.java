@@ -16,6 +16,7 @@ import dev.tidemark.home.catalog.IndexDefinitions;
 import dev.tidemark.home.catalog.RebuildOptions;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.home.store.RangeScan;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +25,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** Reports what a rebuild would change and which stored documents it would reject, without starting it. */
 record RebuildDryRun(DocumentStore store, Settings settings) {
     private static final int MAX_SCAN_BYTES = 2 << 20;
+
+    /** A slower page ends early, because all dry runs and verifications share one thread. */
+    private static final Duration PAGE_DURATION = Duration.ofSeconds(2);
 
     DryRunRequest.Page checkPage(DryRunRequest request) {
         IndexMetadata index = store.getState().catalog().getIndex(request.indexName());
@@ -39,7 +43,16 @@ record RebuildDryRun(DocumentStore store, Settings settings) {
         int maxNestingDepth = settings.get(CoreSettings.MAX_NESTING_DEPTH);
         Map<String, String> errorsById = new TreeMap<>();
         long documentCount = 0;
+        long startNanos = System.nanoTime();
+        long endHash = scan.range().end();
         for (DocumentRecord record : scan.records()) {
+            long hash = HashRange.hashId(record.id());
+            if (hash >= endHash) {
+                break;
+            }
+            if (System.nanoTime() - startNanos > PAGE_DURATION.toNanos()) {
+                endHash = hash + 1;
+            }
             if (record instanceof DocumentRecord.Put put) {
                 documentCount++;
                 try {
@@ -57,6 +70,6 @@ record RebuildDryRun(DocumentStore store, Settings settings) {
                         .keySet()),
                 documentCount,
                 errorsById,
-                scan.range().end());
+                endHash);
     }
 }

@@ -7,12 +7,18 @@ import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.mapping.DeletedIdPolicy;
 import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.home.store.DocumentState;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** What one index accepts under one catalog. Immutable. */
 final class IndexRules {
     record SchemaRule(Schema schema, boolean enforcesStrict) {}
+
+    record Update(BytesRef baseSource, BytesRef patch) {}
 
     private final long indexId;
     private final DeletedIdPolicy deletedIdPolicy;
@@ -21,12 +27,13 @@ final class IndexRules {
     private final long maxDocumentBytes;
     private final int maxNestingDepth;
 
-    IndexRules(IndexMetadata index, Settings settings) {
+    IndexRules(IndexMetadata index, Settings settings, boolean relaxesStrict) {
         indexId = index.id();
         // A rebuild that no region has switched to may still be aborted, so its setting does not apply yet.
         deletedIdPolicy = DeletedIdPolicy.of(index.getNewestActiveGeneration().layout());
         rules = index.generations().stream()
-                .map(generation -> new SchemaRule(Schema.of(generation.layout()), !isSuperseded(index, generation)))
+                .map(generation -> new SchemaRule(
+                        Schema.of(generation.layout()), !(relaxesStrict && isSuperseded(index, generation))))
                 .distinct()
                 .toList();
         newestGenerationSeqNo = index.generations().stream()
@@ -56,18 +63,42 @@ final class IndexRules {
      * {@link Schema#computeWeightedBytes} of those generations.
      */
     int validateSource(String id, byte[] source, SourceChecks checks) {
-        return validateMembers(id, source, source, checks);
+        return validateMembers(id, source, source, null, checks);
     }
 
-    /** As {@link #validateSource} for the result of merging {@code patch} into the source at {@code baseSeqNo}. */
-    int validateMerged(String id, SourceMerger.Merged merged, byte[] patch, long baseSeqNo, SourceChecks checks) {
+    /** As {@link #validateSource} for the result of merging {@code patch} into {@code base}. */
+    int validateMerged(String id, SourceMerger.Merged merged, byte[] patch, DocumentState base, SourceChecks checks) {
         // A source that is newer than every generation has passed all of them, and a top-level member is valid or not
         // by itself. A member that was merged, such as a geo point, depends on both sides.
+        byte[] changedMembers = base.seqNo() <= newestGenerationSeqNo || merged.nested() ? merged.source() : patch;
         return validateMembers(
                 id,
                 merged.source(),
-                baseSeqNo <= newestGenerationSeqNo || merged.nested() ? merged.source() : patch,
+                changedMembers,
+                new Update(new BytesRef(Objects.requireNonNull(base.source())), new BytesRef(patch)),
                 checks);
+    }
+
+    /** A saved document that exceeds the limits of a new one stays updatable, so that a listing can be marked as sold. */
+    private static void checkLimits(Schema schema, String id, byte[] source, @Nullable Update update) {
+        try {
+            schema.checkLimits(id, source);
+        } catch (ApiException e) {
+            if (update == null || isWithinLimits(schema, id, update.baseSource().bytes)) {
+                throw e;
+            }
+            schema.checkLimits(id, update.patch().bytes);
+            schema.checkSavedLimits(id, source);
+        }
+    }
+
+    private static boolean isWithinLimits(Schema schema, String id, byte[] source) {
+        try {
+            schema.checkLimits(id, source);
+            return true;
+        } catch (ApiException _) {
+            return false;
+        }
     }
 
     private void checkLength(String id, byte[] source) {
@@ -77,13 +108,15 @@ final class IndexRules {
         }
     }
 
-    private int validateMembers(String id, byte[] source, byte[] changedMembers, SourceChecks checks) {
+    private int validateMembers(
+            String id, byte[] source, byte[] changedMembers, @Nullable Update update, SourceChecks checks) {
         checkLength(id, source);
         return checks.runCheck(
-                new SourceChecks.Key(rules, id, ByteBuffer.wrap(source), ByteBuffer.wrap(changedMembers)), () -> {
+                new SourceChecks.Key(rules, id, ByteBuffer.wrap(source), ByteBuffer.wrap(changedMembers), update),
+                () -> {
                     int weightedBytes = 0;
                     for (SchemaRule rule : rules) {
-                        rule.schema().checkLimits(id, source);
+                        checkLimits(rule.schema(), id, source, update);
                         rule.schema().checkMembers(id, changedMembers, maxNestingDepth, rule.enforcesStrict());
                         weightedBytes = Math.max(weightedBytes, rule.schema().computeWeightedBytes(id, source));
                     }

@@ -145,7 +145,7 @@ public final class ParsedWrite {
         if (body.detectNoop() && !merged.changed()) {
             return new Resolution.Unchanged(new WriteResult(Outcome.NOOP, current.version(), current.seqNo(), null));
         }
-        int weightedBytes = index.validateMerged(key.id(), merged, body.patch(), current.seqNo(), checks);
+        int weightedBytes = index.validateMerged(key.id(), merged, body.patch(), current, checks);
         return new Resolution.Changed(
                 key,
                 Outcome.UPDATED,

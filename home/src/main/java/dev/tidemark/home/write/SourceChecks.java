@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the checks of one request's documents. Other requests wait for the threads of the sequencer, so there a check gets few steps. One
@@ -28,7 +29,12 @@ public final class SourceChecks {
     }
 
     /** All that the result of a check depends on. */
-    record Key(List<IndexRules.SchemaRule> rules, String id, ByteBuffer source, ByteBuffer changedMembers) {}
+    record Key(
+            List<IndexRules.SchemaRule> rules,
+            String id,
+            ByteBuffer source,
+            ByteBuffer changedMembers,
+            IndexRules.@Nullable Update update) {}
 
     private final Map<Key, IntSupplier> results;
     private final boolean recording;

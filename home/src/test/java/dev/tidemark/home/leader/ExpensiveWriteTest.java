@@ -2,6 +2,7 @@ package dev.tidemark.home.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.home.api.BeginRebuildRequest;
 import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.home.api.WriteResponse;
@@ -85,6 +86,23 @@ class ExpensiveWriteTest {
                         Writes.createIndexWrite("b", "{'t': 'coat'}")))
                 .extracting(WriteResult::getHttpStatus)
                 .containsExactly(400, 201);
+    }
+
+    @Test
+    void updatesASavedDocumentThatExceedsTheLimitsOfANewOne() {
+        String source = "{'t': '" + "a".repeat(900_000) + "'}";
+        home.createIndex(Writes.INDEX_NAME, "{}");
+        home.write(Writes.createIndexWrite("a", source), Writes.createIndexWrite("b", "{}"));
+        home.call(new BeginRebuildRequest(Writes.INDEX_NAME, SimulatedHome.encodeJson("""
+                {'settings': {'analysis': {'filter.short': {'type': 'length', 'max': 10},
+                                           'analyzer.default': {'tokenizer': 'keyword', 'filter': 'short'}}},
+                 'mappings': {'properties': {'t': {'type': 'text'}}}}""")));
+
+        assertThat(home.write(
+                        Writes.createUpdate("a", "{'doc': {'status': 'sold'}}"),
+                        Writes.createUpdate("b", "{'doc': " + source + "}")))
+                .extracting(WriteResult::getHttpStatus)
+                .containsExactly(200, 400);
     }
 
     @Test

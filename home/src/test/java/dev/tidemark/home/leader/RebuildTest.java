@@ -275,14 +275,22 @@ class RebuildTest {
         assertThat(getIndex().activeGenerations()).isEqualTo(Map.of("us", 3, "eu", 3));
     }
 
-    @Test
-    void acceptsANewFieldOfAStrictMappingOnceARegionServesIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsANewFieldOfAStrictMappingOnceARegionServesIt(boolean upgradesFirst) {
         beginRebuild("{'confirm_field_changes':['price'],'mappings':{'dynamic':'strict'}}");
         List.of("us", "eu").forEach(this::reportReady);
         beginRebuild("{'mappings':{'dynamic':'strict','properties':{'color':{'type':'keyword'}}}}");
         WriteOperation write = Writes.createIndexWrite("a", "{'color':'red'}");
+        home.announceFeatureVersion("us");
+        if (upgradesFirst) {
+            home.announceFeatureVersion("eu");
+        } else {
+            reportReady("us");
+        }
         assertThat(home.write(write).getFirst().getHttpStatus()).isEqualTo(400);
 
+        home.announceFeatureVersion("eu");
         reportReady("us");
 
         assertThat(home.write(write, Writes.createIndexWrite("b", "{'other':1}")))

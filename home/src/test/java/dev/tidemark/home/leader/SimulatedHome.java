@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
+import dev.tidemark.core.catalog.Membership;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.record.Batch;
@@ -208,6 +209,12 @@ final class SimulatedHome implements ReplicatedLog, DocumentReader {
 
     List<WriteResult> write(WriteOperation... operations) {
         return call(new WriteRequest(List.of(operations))).results();
+    }
+
+    void announceFeatureVersion(String region) {
+        TOPOLOGY.listNodes(region, Role.INDEX)
+                .forEach(node -> context.membership().observeFeatureVersion(node, Membership.FEATURE_VERSION));
+        simulation.runFor(Duration.ofMillis(300));
     }
 
     int getUncommittedEntryCount() {

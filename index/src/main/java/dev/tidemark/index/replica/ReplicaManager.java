@@ -98,6 +98,7 @@ public final class ReplicaManager {
     /** The shards that do not serve and stay closed, without files, until the disk has space again. */
     private final Set<ShardId> evictedShards = new HashSet<>();
 
+    private volatile Set<ShardId> backgroundShards = Set.of();
     private @Nullable RegionSnapshot region;
     private DiskPressure diskPressure = DiskPressure.NONE;
     private long pressureStartNanos;
@@ -145,6 +146,21 @@ public final class ReplicaManager {
     /** Returns a new reference to the newest snapshot of {@code shard}, if it is at or past {@code minimumSeqNo}. */
     public Optional<HeldTick> acquireNewestTick(ShardId shard, long minimumSeqNo) {
         return findReplica(shard).flatMap(replica -> replica.acquireNewestTick(minimumSeqNo));
+    }
+
+    /**
+     * As {@link #acquireTick}, but withholds a generation that is being built and has met a document that does not fit, because
+     * a preview of it would be wrong. The error outlasts that document, so it does not stop a generation that serves or is retained.
+     */
+    public Optional<AcquiredTick> acquireSearchableTick(ShardId shard, long seqNo) {
+        Optional<AcquiredTick> acquired = acquireTick(shard, seqNo);
+        if (acquired.isPresent()
+                && acquired.get().held().state().unindexedDocumentError() != null
+                && backgroundShards.contains(shard)) {
+            acquired.get().held().close();
+            return Optional.empty();
+        }
+        return acquired;
     }
 
     /** Deletes the replica's files, after which it is restored as on an empty disk. */
@@ -233,8 +249,7 @@ public final class ReplicaManager {
         pointHistory.observePoint(current.getPointSeqNo());
         Set<ShardId> placedShards = current.listPlacedShards();
         placedShards.forEach(shard -> slots.computeIfAbsent(shard, _ -> new Slot(now)));
-        Set<ShardId> backgroundShards =
-                slots.keySet().stream().filter(current::isBackground).collect(Collectors.toSet());
+        backgroundShards = slots.keySet().stream().filter(current::isBackground).collect(Collectors.toSet());
         services.scheduler().setBackgroundShards(backgroundShards);
         RestoreBudget budget = new RestoreBudget(openReplicas.values(), backfillWindowSize, updateDiskPressure());
         evictedShards.removeIf(

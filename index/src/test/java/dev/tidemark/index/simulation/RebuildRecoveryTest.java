@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.index.copy.CopyProtocol.DescribeCommitRequest;
+import dev.tidemark.index.replica.ReplicaManager;
 import dev.tidemark.index.store.DiskPressure;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
@@ -311,6 +312,15 @@ class RebuildRecoveryTest extends RecoveryFixture {
         region.home.beginRebuild(Generation.Source.LOCAL, PLACEMENT, "long");
         region.awaitCondition("completion", () -> getTargetStatus("b").exactFromSeqNo() > 0);
         assertThat(getTargetStatus("b").unindexedDocumentError()).containsPattern("document \\[id\\d+\\]");
+
+        ReplicaStatus status = getTargetStatus("b");
+        ReplicaManager manager = region.processes.get("b").manager();
+        manager.acquireTick(status.shard(), status.getNewestHeldSeqNo())
+                .orElseThrow()
+                .held()
+                .close();
+        assertThat(manager.acquireSearchableTick(status.shard(), status.getNewestHeldSeqNo()))
+                .isEmpty();
     }
 
     /** A small shard has Lucene files only after a backfill or a flush, and before that only its buffered records. */

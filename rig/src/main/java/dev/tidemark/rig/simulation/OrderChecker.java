@@ -1,10 +1,10 @@
 package dev.tidemark.rig.simulation;
 
-import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.channel.ChannelClient;
 import dev.tidemark.channel.Checkpoint;
 import dev.tidemark.channel.ShardFilter;
 import dev.tidemark.core.record.Batch;
+import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.LogRecord;

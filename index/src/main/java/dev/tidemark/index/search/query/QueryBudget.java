@@ -1,6 +1,7 @@
 package dev.tidemark.index.search.query;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.mapping.AnalysisBudget;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.BytesRef;
 
@@ -19,6 +20,7 @@ final class QueryBudget {
     private static final int MAX_FUZZY_BYTES = 2048;
 
     private final int maxClauseCount = IndexSearcher.getMaxClauseCount();
+    private final AnalysisBudget analysis = AnalysisBudget.createQueryBudget();
     private long clauseCount;
     private long termCount;
     private long textLength;
@@ -29,6 +31,10 @@ final class QueryBudget {
     /** Counts a query of the DSL. Lucene applies the exact limit after it has merged and flattened the clauses. */
     void addClause() {
         checkMultipleOfClauseLimit(++clauseCount, "queries");
+    }
+
+    AnalysisBudget getAnalysisBudget() {
+        return analysis;
     }
 
     void addTerms(int count) {
