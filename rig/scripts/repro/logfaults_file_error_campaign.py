@@ -127,6 +127,7 @@ def reproduce() -> list[str]:
         for operation in arguments[1:] or OPERATIONS:
             failure_percent = generator.choice([2, 10, 40])
             killed_node = generator.choice(LOG_NODES)
+            url = cluster.get_url(gateway_index=int(killed_node == LOG_NODES[1]))  # A gateway on another node
             cluster.run_local("kill", killed_node, check=False)
             restart = executor.submit(cluster.run_local, "start", killed_node, check=False)
             # The rare failed syncs make the running nodes reopen their files, which uses the other operations.
