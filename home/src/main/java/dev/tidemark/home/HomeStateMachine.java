@@ -55,6 +55,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private final CommittedReceipts receipts = new CommittedReceipts();
     private volatile AppliedState applied;
     private volatile boolean recovered;
+    private volatile @Nullable String historyConflict;
     private boolean leading;
 
     HomeStateMachine(
@@ -111,8 +112,8 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
 
     /**
      * Returns the catalog after {@code entry}, or empty if the entry does not continue the current position and epoch.
-     * Such an entry was resolved against another state, so every log node skips it. The log's fencing by term should
-     * already exclude it.
+     * Such an entry was resolved against another state, which the log's fencing by term excludes within one history. So
+     * this node holds another, and must leave the group.
      */
     private Optional<Catalog> findCatalogAfter(LogEntry entry) {
         Batch batch = entry.batch();
@@ -133,6 +134,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
             throw new IllegalStateException(message);
         }
         LOG.warn("skipping a Raft entry: {}", message);
+        historyConflict = message;
         return Optional.empty();
     }
 
@@ -204,6 +206,11 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     }
 
     @Override
+    public Optional<String> findHistoryConflict() {
+        return Optional.ofNullable(historyConflict).or(channel::findHistoryConflict);
+    }
+
+    @Override
     public void reopenState() {
         writer.awaitWritten();
         store.reopenDatabase();
@@ -213,6 +220,7 @@ final class HomeStateMachine implements ReplicatedStateMachine, AutoCloseable {
     private void replaceState(@Nullable Path checkpointDirectory) {
         writer.awaitWritten();
         store.replaceState(checkpointDirectory);
+        historyConflict = null;
         applied = adoptStoreState();
     }
 

@@ -9,6 +9,7 @@ import dev.tidemark.channel.stream.HoleRepair;
 import dev.tidemark.channel.stream.Publisher;
 import dev.tidemark.channel.stream.Subscriber;
 import dev.tidemark.channel.stream.Upstream;
+import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.Disk;
@@ -18,10 +19,12 @@ import dev.tidemark.transport.RoleContext;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The channel on a log node: it stores committed batches and serves them to relays. Thread-safe. */
 public final class HomeChannel implements AutoCloseable {
@@ -35,6 +38,9 @@ public final class HomeChannel implements AutoCloseable {
     private final HoleRepair repair;
     private final EventLoop.Timer repairTimer;
     private final Runnable onClose;
+    private final History recoveredHistory;
+    private final long recoveredSeqNo;
+    private volatile @Nullable String historyConflict;
     private volatile boolean leader;
 
     /** The last position that was recovered, appended or reset to; 0 for an empty log. */
@@ -49,6 +55,8 @@ public final class HomeChannel implements AutoCloseable {
         this.onClose = onClose;
         log = SegmentLog.open(context, disk, diskExecutor);
         headSeqNo = log.getHeadSeqNo();
+        recoveredSeqNo = headSeqNo;
+        recoveredHistory = log.getHistory();
         publisher = new Publisher(context, log, () -> Upstream.ofLogNode(leader));
         subscriber = new Subscriber(context);
         repair = new HoleRepair(log, subscriber);
@@ -67,7 +75,10 @@ public final class HomeChannel implements AutoCloseable {
      * by waiting for the result, which is already complete unless the disk is far behind.
      */
     public synchronized CompletableFuture<Void> appendBatch(Batch batch) {
-        if (batch.lastSeqNo() <= headSeqNo) {
+        if (batch.hasCatalog() && batch.firstSeqNo() <= recoveredSeqNo) {
+            batch.findCatalog().ifPresent(catalog -> checkHistory(catalog.history(), batch.lastSeqNo()));
+        }
+        if (batch.lastSeqNo() <= headSeqNo || historyConflict != null) {
             return CompletableFuture.completedFuture(null);
         }
         // A history may begin at any seqNo. Its first batch covers the unused positions, so 0 is always its start.
@@ -97,10 +108,16 @@ public final class HomeChannel implements AutoCloseable {
      * @param checkpoint the newest tick at or before {@code afterSeqNo}, and its catalog
      */
     public synchronized void resetLog(Checkpoint checkpoint, long afterSeqNo) {
-        if (afterSeqNo > headSeqNo) {
+        checkHistory(checkpoint.catalog().history(), afterSeqNo);
+        if (afterSeqNo > headSeqNo && historyConflict == null) {
             headSeqNo = afterSeqNo;
             context.loop().execute(() -> publisher.resetLog(new StartPoint(afterSeqNo, checkpoint)));
         }
+    }
+
+    /** Describes the recovered records, if any, that contradict those committed since. The log then takes no more. */
+    public Optional<String> findHistoryConflict() {
+        return Optional.ofNullable(historyConflict);
     }
 
     /** Completes once everything appended so far is durable. */
@@ -120,6 +137,13 @@ public final class HomeChannel implements AutoCloseable {
         publisher.close();
         log.close();
         onClose.run();
+    }
+
+    private void checkHistory(History committed, long seqNo) {
+        if (recoveredHistory.conflictsWith(recoveredSeqNo, committed, seqNo)) {
+            historyConflict = "its channel's log, which ends at seqNo " + recoveredSeqNo
+                    + ", has other epochs than the committed records through seqNo " + seqNo;
+        }
     }
 
     private void repairHoles() {

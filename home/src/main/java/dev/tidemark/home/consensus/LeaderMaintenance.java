@@ -86,7 +86,7 @@ final class LeaderMaintenance {
     private CompletableFuture<?> updateMembership(RatisMember member, TermAppends led) {
         Topology topology = context.getTopology();
         List<String> logNodes = topology.listLogNodes();
-        return StatusRound.pollNodes(context, incarnations, logNodes)
+        return StatusRound.pollAsLeader(context, incarnations, logNodes, member.getIdentity())
                 .thenComposeAsync(
                         round -> {
                             formerMembers =

@@ -132,11 +132,10 @@ final class LogStorage {
                 ? metadata.get().length == 0
                 : listSegments(group).isEmpty();
         if (!metadataAbsent) {
-            verifyMetadata(disk.describeFile("raft-meta"), metadata.orElse(new byte[0]));
+            var _ = parseTerm(disk.describeFile("raft-meta"), metadata.orElse(new byte[0]));
         } else {
             // Ratis formats only an empty directory, and would delete the configuration that is restored below.
-            disk.replaceFile(
-                    "raft-meta", ("term=" + durablePosition.term() + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8));
+            writeTerm(disk, durablePosition.term());
         }
         LogSegmentFile.alignSegments(segmentDirectory, durablePosition);
         // Ratis counts every entry that it reads as synced, but the files may have just been copied here (I1).
@@ -199,6 +198,20 @@ final class LogStorage {
         return restored;
     }
 
+    /**
+     * Skips the terms of a history that the operator abandons. Raft takes two entries with one term and index for equal, so
+     * it would otherwise join a disk of that history to the new one. Nothing here knows those terms, but they rise more
+     * slowly than the wall clock's milliseconds. No server may be running.
+     */
+    void skipAbandonedTerms(Group group) throws IOException {
+        FileDisk disk = new FileDisk(getSegmentDirectory(group));
+        byte[] metadata = disk.readFile("raft-meta").orElse(new byte[0]);
+        long term = System.currentTimeMillis();
+        if (metadata.length == 0 || parseTerm(disk.describeFile("raft-meta"), metadata) < term) {
+            writeTerm(disk, term);
+        }
+    }
+
     /** Throws if Ratis has failed to store its term. It only logs that, and then remains a candidate without an election. */
     void checkTermFile(Group group) throws IOException {
         Path file = getSegmentDirectory(group).resolve("raft-meta");
@@ -229,7 +242,7 @@ final class LogStorage {
     }
 
     /** A wrong term or vote that still parses is harmless: recovery treats both as possibly old. */
-    private static void verifyMetadata(String path, byte[] contents) throws IOException {
+    private static long parseTerm(String path, byte[] contents) throws IOException {
         Properties metadata = new Properties();
         try {
             metadata.load(new ByteArrayInputStream(contents));
@@ -239,5 +252,10 @@ final class LogStorage {
         if (!metadata.getProperty("term", "").matches("\\d{1,18}") || !metadata.containsKey("votedFor")) {
             throw new CorruptFileException(path, "expected the properties term and votedFor");
         }
+        return Long.parseLong(metadata.getProperty("term"));
+    }
+
+    private static void writeTerm(FileDisk disk, long term) {
+        disk.replaceFile("raft-meta", ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8));
     }
 }

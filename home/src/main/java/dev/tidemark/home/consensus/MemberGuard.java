@@ -1,9 +1,12 @@
 package dev.tidemark.home.consensus;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
@@ -13,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
@@ -32,8 +36,10 @@ final class MemberGuard {
     private final RaftGroupId groupId;
     private final MemberWitness witness;
     private final Function<LogPosition, CompletableFuture<Boolean>> syncWaiter;
+    private final Supplier<LogPosition> appliedPosition;
     private volatile @Nullable Floors floors;
     private volatile boolean blocked;
+    private volatile @Nullable String historyConflict;
     private volatile long contactNanos = System.nanoTime();
     private volatile @Nullable LeaderCommit leaderCommit;
     private volatile CompletableFuture<?> previousAppends = CompletableFuture.completedFuture(null);
@@ -43,7 +49,9 @@ final class MemberGuard {
             RaftPeerId peerId,
             RaftGroupId groupId,
             MemberWitness witness,
-            Function<LogPosition, CompletableFuture<Boolean>> syncWaiter) {
+            Function<LogPosition, CompletableFuture<Boolean>> syncWaiter,
+            Supplier<LogPosition> appliedPosition) {
+        this.appliedPosition = appliedPosition;
         this.syncWaiter = syncWaiter;
         this.witness = witness;
         this.peerId = peerId;
@@ -59,6 +67,16 @@ final class MemberGuard {
     /** Passes no further traffic. Ratis closes its log before its port. */
     void blockTraffic() {
         blocked = true;
+    }
+
+    /** Passes no further traffic, because this member holds another history than its leader. */
+    void excludeFromGroup(String conflict) {
+        historyConflict = conflict;
+        blockTraffic();
+    }
+
+    Optional<String> findHistoryConflict() {
+        return Optional.ofNullable(historyConflict);
     }
 
     @Nullable
@@ -144,6 +162,7 @@ final class MemberGuard {
         if (!current.allowsLeader(request.getLeaderTerm())) {
             return CompletableFuture.completedFuture(buildStaleLeaderReply(request, current.term()));
         }
+        checkHistory(request);
         contactNanos = System.nanoTime();
         recordLeaderCommit(request);
         witness.recordPromise(request.getLeaderTerm(), LogPosition.NONE);
@@ -165,6 +184,22 @@ final class MemberGuard {
                         : CompletableFuture.completedFuture(result));
         previousAppends = syncedReply;
         return syncedReply;
+    }
+
+    /** In one history, no entry up to a committed one has a later term; see {@link LogStorage#skipAbandonedTerms}. */
+    private void checkHistory(AppendEntriesRequestProto request) throws IOException {
+        LogPosition applied = appliedPosition.get();
+        TermIndexProto previous = request.getPreviousLog();
+        Stream<LogPosition> positions = Stream.concat(
+                Stream.of(new LogPosition(previous.getTerm(), previous.getIndex())),
+                request.getEntriesList().stream().map(entry -> new LogPosition(entry.getTerm(), entry.getIndex())));
+        Optional<LogPosition> conflicting = positions
+                .filter(position -> position.index() <= applied.index() && position.term() > applied.term())
+                .findFirst();
+        if (conflicting.isPresent()) {
+            excludeFromGroup("it has applied " + applied + ", but the leader's log has " + conflicting.get());
+            throw new ServerNotReadyException(peerId + " holds another history");
+        }
     }
 
     private CompletableFuture<AppendEntriesReplyProto> acknowledgeAfterSync(

@@ -25,8 +25,13 @@ record MemberStatus(
         LEADING
     }
 
-    /** Asks a log node for its status. It answers only after it has stored the sender's {@link MemberIncarnations}. */
-    record MemberStatusRequest(Map<String, Long> incarnations) implements Request<MemberStatusResponse> {
+    /**
+     * Asks a log node for its status. It answers only after it has stored the sender's {@link MemberIncarnations}.
+     *
+     * @param leader the sender, if it leads a cluster whose catalog lists the recipient as a log node
+     */
+    record MemberStatusRequest(
+            Map<String, Long> incarnations, @Nullable MemberIdentity leader) implements Request<MemberStatusResponse> {
         @Override
         public Class<MemberStatusResponse> getResponseType() {
             return MemberStatusResponse.class;

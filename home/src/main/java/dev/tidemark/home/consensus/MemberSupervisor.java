@@ -37,6 +37,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
     private static final Duration PURGE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CONFLICT_REPORT_INTERVAL = Duration.ofSeconds(10);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     /** After this time without a check, the loop hangs, as it does with its disk, and the last result is obsolete. */
@@ -70,6 +71,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     private LogPosition catchUpTarget = LogPosition.NONE;
     private boolean forced;
+    private long nextConflictReportNanos = System.nanoTime();
 
     MemberSupervisor(
             RoleContext context,
@@ -167,6 +169,9 @@ final class MemberSupervisor implements LogRecovery.Listener {
     @Override
     public void resumeMember(long incarnation, Floors floors) {
         RatisMember current = Objects.requireNonNull(member);
+        if (current.findHistoryConflict().isPresent()) {
+            return;
+        }
         LOG.info("member {} resumes with {}", current.getIdentity().id(), floors);
         forced = false;
         catchUpTarget = floors.log();
@@ -191,6 +196,9 @@ final class MemberSupervisor implements LogRecovery.Listener {
         if (identity.group() == null) {
             emptyIdentity = identity;
         } else {
+            if (forced) {
+                storage.skipAbandonedTerms(identity.group());
+            }
             startServer(identity);
         }
         readErrorMonitor = null;
@@ -215,6 +223,9 @@ final class MemberSupervisor implements LogRecovery.Listener {
             identity = new MemberIdentity(id, stored.get().group(), stored.get().damage());
             // The operator has accepted the loss of the entries that no remaining disk holds.
             witness.deletePromises();
+            if (identity.group() != null) {
+                storage.skipAbandonedTerms(identity.group());
+            }
         }
         storage.writeIdentity(identity);
         return identity;
@@ -273,6 +284,12 @@ final class MemberSupervisor implements LogRecovery.Listener {
         if (failure.isPresent()) {
             throw new IOException(failure.get());
         }
+        driver.findHistoryConflict().ifPresent(current::excludeFromGroup);
+        Optional<String> conflict = current.findHistoryConflict();
+        if (conflict.isPresent()) {
+            reportConflict(conflict.get());
+            return;
+        }
         if (following != current.pollCurrent()) {
             following = !following;
             LOG.info(
@@ -295,6 +312,19 @@ final class MemberSupervisor implements LogRecovery.Listener {
         }
         current.maybeCampaign();
         leaderMaintenance.checkLeadership(current);
+    }
+
+    private void reportConflict(String conflict) {
+        following = false;
+        driver.endLeadership(driver.getLeaderTerm());
+        if (System.nanoTime() - nextConflictReportNanos >= 0) {
+            nextConflictReportNanos = System.nanoTime() + CONFLICT_REPORT_INTERVAL.toNanos();
+            LOG.error(
+                    "log node [{}] holds another history than the leader, and stays out of the group: {}. Stop it and move"
+                            + " its data directory away to make it join",
+                    context.node().name(),
+                    conflict);
+        }
     }
 
     /**
@@ -369,8 +399,8 @@ final class MemberSupervisor implements LogRecovery.Listener {
 
     /** Runs {@code change} without a server. The member needs no recovery, because this process has recorded its promises. */
     private void restartAfter(RatisMember requester, IORunnable change) throws IOException {
-        if (requester.equals(member)) {
-            Floors initialFloors = Objects.requireNonNull(requester.getFloors());
+        Floors initialFloors = requester.getFloors();
+        if (requester.equals(member) && initialFloors != null) {
             stopServer();
             // Ratis continues after it has failed to store its term, so its files may lack a promise.
             Promises promises = witness.findPromises(requester.getIdentity()).orElseThrow();

@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -144,6 +145,9 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     }
 
     private CompletableFuture<MemberStatusResponse> reportStatus(RoleContext context, MemberStatusRequest request) {
+        if (request.leader() != null) {
+            checkGroup(context, request.leader());
+        }
         try {
             incarnations.raiseNumbers(request.incarnations());
         } catch (UncheckedIOException e) {
@@ -157,6 +161,17 @@ public final class RaftReplicatedLog implements ReplicatedLog {
                         Outages.detectOutages(context.getTopology(), context.endpoint()::isResponsive)))
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.failedFuture(ApiException.unavailable("the log is not open")));
+    }
+
+    /** New log nodes that know only each other found a group of their own. Once a cluster adds them, its gateways would use it. */
+    private void checkGroup(RoleContext context, MemberIdentity leader) {
+        String leaderNode = leader.id().node();
+        supervisor
+                .findMember()
+                .filter(member -> !Objects.equals(member.getIdentity().group(), leader.group())
+                        && context.getTopology().findNode(leaderNode).isEmpty())
+                .ifPresent(member -> member.excludeFromGroup("it was added to the cluster of [" + leaderNode
+                        + "], but had started with a configuration that lists no log node of that cluster"));
     }
 
     private boolean isMemberOf(UUID groupId) {

@@ -122,7 +122,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
         RaftPeerId peerId = RaftPeerId.valueOf(identity.id().toString());
         RaftGroupId groupId = RaftGroupId.valueOf(group.id());
-        guard = new MemberGuard(peerId, groupId, witness, this::awaitSynced);
+        guard = new MemberGuard(peerId, groupId, witness, this::awaitSynced, driver::getAppliedPosition);
         watchdog = new LeaderWatchdog(context);
         lagTracker = new CommitLagTracker(context.settings().get(ConsensusSettings.ELECTION_TIMEOUT));
         stateMachine = new RatisStateMachine(driver, durablePosition, this);
@@ -174,6 +174,15 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     @Nullable
     Floors getFloors() {
         return guard.getFloors();
+    }
+
+    /** Ends this server's part in Raft, and keeps its data. */
+    void excludeFromGroup(String conflict) {
+        guard.excludeFromGroup(conflict);
+    }
+
+    Optional<String> findHistoryConflict() {
+        return guard.findHistoryConflict();
     }
 
     /** Returns why the server must be restarted, if it must. Called periodically, on the loop only. */
@@ -432,7 +441,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
     @Override
     public boolean isTermAbandoned() {
-        return getTerm() == abandonedTerm;
+        return getTerm() == abandonedTerm || findHistoryConflict().isPresent();
     }
 
     @Override

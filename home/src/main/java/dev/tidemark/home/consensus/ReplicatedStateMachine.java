@@ -63,6 +63,11 @@ public interface ReplicatedStateMachine {
      */
     void clearState();
 
+    /** Describes the stored data, if any, that contradicts the applied entries. Concurrent and non-blocking. */
+    default Optional<String> findHistoryConflict() {
+        return Optional.empty();
+    }
+
     /** Returns the I/O error that keeps the state from storing entries. Concurrent and non-blocking. */
     default Optional<String> findIoError() {
         return Optional.empty();

@@ -12,7 +12,7 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 
 /**
  * A new Raft group of the log nodes of {@code topology}, whose members all start as if they had installed the same
- * checkpoint. The files depend only on the components, so each member can be prepared alone.
+ * checkpoint. Apart from the term, the files depend only on the components, so each member can be prepared alone.
  */
 public record RestoredGroup(UUID groupId, Topology topology) {
     /** The position that the state must have. No log holds it, so a member that joins later copies a checkpoint. */
@@ -33,6 +33,7 @@ public record RestoredGroup(UUID groupId, Topology topology) {
                 .setIndex(POSITION.index())
                 .setConfigurationEntry(configuration)
                 .build());
+        storage.skipAbandonedTerms(group);
         storage.prepareLog(group, POSITION);
     }
 

@@ -126,6 +126,10 @@ final class StateMachineDriver {
         });
     }
 
+    Optional<String> findHistoryConflict() {
+        return stateMachine.findHistoryConflict();
+    }
+
     Optional<String> findIoError() {
         return stateMachine.findIoError();
     }

@@ -29,14 +29,21 @@ record StatusRound(List<MemberStatus> answers, Map<String, Outages> outagesByNod
     static CompletableFuture<StatusRound> pollNodes(
             RoleContext context, MemberIncarnations incarnations, Collection<String> nodes) {
         return pollNodes(
-                context, new MemberStatusRequest(incarnations.getNumbers()), incarnations::raiseNumbers, nodes);
+                context, new MemberStatusRequest(incarnations.getNumbers(), null), incarnations::raiseNumbers, nodes);
+    }
+
+    /** Like {@link #pollNodes}, and also tells {@code nodes} that they belong to the group of {@code leader}. */
+    static CompletableFuture<StatusRound> pollAsLeader(
+            RoleContext context, MemberIncarnations incarnations, Collection<String> nodes, MemberIdentity leader) {
+        return pollNodes(
+                context, new MemberStatusRequest(incarnations.getNumbers(), leader), incarnations::raiseNumbers, nodes);
     }
 
     /** Polls the log nodes without exchanging incarnation numbers, and so without using the disk. */
     static CompletableFuture<StatusRound> pollWithoutIncarnations(RoleContext context) {
         return pollNodes(
                 context,
-                new MemberStatusRequest(Map.of()),
+                new MemberStatusRequest(Map.of(), null),
                 _ -> {},
                 context.getTopology().listLogNodes());
     }

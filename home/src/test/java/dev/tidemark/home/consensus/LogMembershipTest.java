@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.Membership;
+import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.NodeState;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.config.Topology;
@@ -69,6 +71,26 @@ class LogMembershipTest {
                 cluster.writeValues(1, 8);
                 return replacement.log().isRecovered();
             });
+        }
+    }
+
+    @Test
+    void stopsTheGroupThatAnAddedNodeHasFounded(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1)) {
+            cluster.startAll();
+            NodeSpec originalNode = cluster.getTopology().getNode("log0");
+            cluster.removeNodeSpec("log0");
+            cluster.addNodeSpec("log1");
+            cluster.startAll();
+            Topology extended = new Topology(
+                    "home", List.of(originalNode, cluster.getTopology().getNode("log1")));
+            cluster.getNode("log0")
+                    .context()
+                    .membership()
+                    .offerSnapshot(new Membership.Snapshot(1, History.EMPTY, extended));
+            await().until(() -> cluster.getNode("log1").state().ledTerm == 0
+                    && cluster.getStatus("log1").activity() == MemberStatus.Activity.INACTIVE);
+            assertThat(cluster.awaitLeader().name()).isEqualTo("log0");
         }
     }
 

@@ -275,4 +275,40 @@ class LogRestartTest {
             cluster.assertConverged();
         }
     }
+
+    @Test
+    void excludesADiskOfTheHistoryThatTheOperatorHasAbandoned(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.assertConverged();
+            String survivor = cluster.awaitLeader().name();
+            List<String> lostNodes = cluster.getTopology().listLogNodes().stream()
+                    .filter(name -> !name.equals(survivor))
+                    .toList();
+            String returning = lostNodes.getFirst();
+            long sharedTerm = cluster.getStatus(survivor).term();
+            cluster.killNode(survivor);
+            ListStateMachine abandonedState = cluster.getNode(returning).state();
+            await().until(() -> {
+                abandonedState.requestFlush();
+                return abandonedState.getDurablePosition().term() > sharedTerm;
+            });
+            cluster.killAll();
+            cluster.copyDisk(returning, "abandoned");
+            for (String name : lostNodes) {
+                cluster.copyDisk(survivor, name);
+            }
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+
+            cluster.killNode(returning);
+            cluster.copyDisk("abandoned", returning);
+            Node excluded = cluster.startNode(returning);
+            assertRemainsTrue(() -> !excluded.log().isRecovered());
+            await().until(() -> cluster.getStatus(returning).activity() == Activity.INACTIVE);
+            assertThat(excluded.state().listValues()).isEqualTo(abandonedState.listValues());
+            cluster.killNode(returning);
+            cluster.assertConverged();
+        }
+    }
 }

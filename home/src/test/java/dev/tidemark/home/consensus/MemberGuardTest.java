@@ -29,7 +29,11 @@ class MemberGuardTest {
 
     private CompletableFuture<Boolean> syncResult = CompletableFuture.completedFuture(true);
     private final MemberGuard guard = new MemberGuard(
-            RaftPeerId.valueOf("log0_new"), GROUP_ID, new MemberWitness(Settings.DEFAULTS), _ -> syncResult);
+            RaftPeerId.valueOf("log0_new"),
+            GROUP_ID,
+            new MemberWitness(Settings.DEFAULTS),
+            _ -> syncResult,
+            () -> LogPosition.NONE);
     private final List<AppendEntriesRequestProto> forwardedRequests = new ArrayList<>();
     private final List<CompletableFuture<AppendEntriesReplyProto>> serverReplies = new ArrayList<>();
     private final RaftServer server = (RaftServer) Proxy.newProxyInstance(

@@ -1,0 +1,28 @@
+# 129. After a second restore or a lost majority, one earlier disk loses saved writes
+
+**Found by** an independent model tester of the operator's procedures.
+
+**How it showed.** One backup was restored twice, and one node started on its disk from between the restores. It counted
+as recovered while it skipped every entry. As leader, it continued the abandoned history, and 50 saved writes were gone.
+
+**Cause.** Both histories had one group id and counted the same terms. Raft takes entries with one term and index for
+equal.
+
+**Fix.** A restore, the copy of another node's directory and `--force-recovery` now continue at a term equal to the wall
+clock's milliseconds. The abandoned log then conflicts and loses every election, by Raft's own rules. A node that has
+applied it stays out, keeps its data, and says so:
+
+- `MemberGuard` excludes it if the leader has a later term at an index that it has applied.
+- Its store may be unflushed, so that Raft repairs it, while its channel's log holds the abandoned records.
+  `HomeChannel` compares the epochs, and excludes it too.
+
+**Tests.** `LogRestartTest.excludesADiskOfTheHistoryThatTheOperatorHasAbandoned`, `HomeChannelTest` and
+`operator_old_disk_after_recovery_loses_writes.py`.
+
+**Cost.** `tidemark_raft_term` jumps to about 1.8e12. The order of two such procedures rests on the wall clock. If all
+disks are rolled back and all machines reboot, no node can know that a history was abandoned, and terms still repeat;
+a node with a disk of that history then leaves the group at the
+first entry that does not continue its epoch. If it is elected before that, the later writes are lost.
+
+**Not built.** A random group id for each restore needs no clock. But each node is restored alone, so the operator would
+have to pass the id to all of them.
