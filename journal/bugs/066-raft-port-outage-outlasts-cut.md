@@ -8,9 +8,13 @@
 other port's heartbeats.
 
 **Fix.** Every member now probes the others' Raft ports, and replaces its connections after 5 s without a reply. For a
-leader, replies to heartbeats count too, because a probe can wait behind a backlog.
+leader, replies to entries count too, because a probe can wait behind a backlog.
 
 **Tests.** `ReplicatedLogTest.replacesStalledRaftConnectionsBetweenResponsiveNodes` and
-`partition_raft_port_outage_outlasts_cut.py`.
+`partition_raft_port_outage_outlasts_cut.py`, where writes resumed after 2.2 s (one run).
 
 **Cost.** Leaders and candidates also send one probe to each member every 2 s.
+
+**The first version was wrong.** It counted replies to heartbeats, which have their own connection. A new leader opened
+that one afresh, and so never replaced the stalled one for entries. The test failed once in a full run;
+`replacesAStalledConnectionForEntriesWhileHeartbeatsPass` forces the case.

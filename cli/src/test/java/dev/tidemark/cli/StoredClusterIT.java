@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.cli.StoredCluster.Document;
+import dev.tidemark.core.Json;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.home.HomeRole;
 import dev.tidemark.home.store.DocumentStore;
 import dev.tidemark.rig.local.LocalCluster;
@@ -23,6 +25,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +44,7 @@ class StoredClusterIT {
             Path root = archive.getPath("/");
             StoredCluster.copyFiles(StoredCluster.listFiles(root), root, directory);
         }
+        deleteWitnesses(directory);
         try (TestCluster cluster = StoredCluster.startCluster(directory)) {
             checkDocuments(cluster);
             checkFieldTypes(cluster);
@@ -52,6 +57,20 @@ class StoredClusterIT {
                         .filteredOn(
                                 line -> line.matches("(?i).*(corrupt|discard|starts a backfill|copies the commit).*"))
                         .isEmpty();
+            }
+        }
+    }
+
+    /** To the witnesses of an aborted run, the archive is a set of old disks, on which no node would vote. */
+    private static void deleteWitnesses(Path directory) throws IOException {
+        String clusterId = Json.MAPPER
+                .readTree(directory.resolve("local.json"))
+                .required("clusterId")
+                .asString();
+        try (Stream<Path> nodes = Files.list(directory.resolve("data"))) {
+            for (Path node : nodes.toList()) {
+                IOUtils.rm(WitnessDirectory.resolvePath(
+                        clusterId, node.getFileName().toString()));
             }
         }
     }

@@ -7,6 +7,7 @@ import dev.tidemark.core.config.Role;
 import dev.tidemark.core.config.Topology;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.StateFile;
+import dev.tidemark.core.runtime.UnreadableFileException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -68,7 +69,7 @@ public final class TopologyGossip {
         Membership membership = new Membership(configuredTopology, node);
         try {
             createFile(disk).readValue().ifPresent(membership::offerSnapshot);
-        } catch (StateFile.CorruptFileException e) {
+        } catch (StateFile.CorruptFileException | UnreadableFileException e) {
             LOG.error("{}; starting from the nodes in the configuration file", e.getMessage());
         }
         findAddressChange(configuredTopology.getNode(node), membership.getTopology())

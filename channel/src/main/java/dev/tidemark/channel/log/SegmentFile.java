@@ -3,6 +3,7 @@ package dev.tidemark.channel.log;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.StateFile;
+import dev.tidemark.core.runtime.UnreadableFileException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -132,7 +133,7 @@ final class SegmentFile {
         return suspect;
     }
 
-    /** Loads the saved index, or scans the file if that is missing, corrupt or outdated. */
+    /** Loads the saved index, or scans the file if that is missing, unreadable, corrupt or outdated. */
     void loadIndex() {
         try {
             Optional<Index> saved = indexFile.readValue().filter(value -> value.sizeBytes() == file.getSize());
@@ -141,7 +142,7 @@ final class SegmentFile {
                 indexSaved = true;
                 return;
             }
-        } catch (StateFile.CorruptFileException e) {
+        } catch (StateFile.CorruptFileException | UnreadableFileException e) {
             LOG.warn("{}; rebuilding it", e.getMessage());
         }
         scanFile(STARTUP_READ_TIMEOUT);

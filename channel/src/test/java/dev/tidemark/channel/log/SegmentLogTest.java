@@ -17,6 +17,8 @@ import dev.tidemark.simulator.SimulatedDisk;
 import dev.tidemark.simulator.SimulatedNetwork;
 import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.RoleContext;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +79,21 @@ class SegmentLogTest {
             assertThat(log.getCheckpoint()).isEqualTo(history.getCheckpoint());
             assertReadsHistory(log, 0, history.getHeadSeqNo());
             assertReadsHistory(log, 1234, history.getHeadSeqNo());
+        }
+    }
+
+    /** A directory can be opened but not read, like a file with a bad sector. */
+    @Test
+    void rebuildsAnUnreadableIndex(@TempDir Path directory) throws IOException {
+        FileDisk fileDisk = new FileDisk(directory);
+        try (SegmentLog log = openLog(fileDisk, "256kb")) {
+            appendDocuments(log, 60, 100);
+        }
+        Path indexFile = directory.resolve(fileDisk.listFiles().getFirst() + ".index");
+        Files.delete(indexFile);
+        Files.createSymbolicLink(indexFile, directory);
+        try (SegmentLog log = openLog(fileDisk, "256kb")) {
+            assertReadsHistory(log, 0, history.getHeadSeqNo());
         }
     }
 

@@ -20,6 +20,7 @@ final class AppendWindow {
     private long lastPipelinedCallId = -1;
 
     private long lastActivityNanos;
+    private boolean answeredSincePoll;
 
     synchronized boolean isProbing() {
         return probing;
@@ -27,6 +28,13 @@ final class AppendWindow {
 
     synchronized boolean isFull(long nowNanos) {
         return probing && answeredCallId < sentCallId && nowNanos - lastActivityNanos < REPLY_TIMEOUT.toNanos();
+    }
+
+    /** Returns whether a request with entries has been answered since the last call. */
+    synchronized boolean pollAnswered() {
+        boolean answered = answeredSincePoll;
+        answeredSincePoll = false;
+        return answered;
     }
 
     synchronized void startProbing() {
@@ -42,6 +50,7 @@ final class AppendWindow {
 
     /** Records the reply to a request that had entries. */
     synchronized void recordReply(long callId, boolean accepted, long nowNanos) {
+        answeredSincePoll = true;
         answeredCallId = Math.max(answeredCallId, callId);
         lastActivityNanos = nowNanos;
         probing &= !(accepted && callId > lastPipelinedCallId);

@@ -83,6 +83,11 @@ final class FollowerAppender extends GrpcLogAppender {
         }
     }
 
+    /** See {@link AppendWindow#pollAnswered}. */
+    boolean pollAnswered() {
+        return window.pollAnswered();
+    }
+
     @Override
     public long getWaitTimeMs() {
         return observer.isTermAbandoned() || window.isFull(System.nanoTime())

@@ -6,6 +6,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
@@ -33,10 +34,13 @@ import org.jspecify.annotations.Nullable;
 public final class GuardedRpcType implements RpcType {
     private static final String HOOKS_PARAMETER = "tidemark.hooks";
 
-    /** What the transport needs from its member. {@code isSkippedVoter} tests a node name. */
+    /**
+     * What the transport needs from its member. {@code voteObserver} receives each outgoing vote request, and returns the
+     * action for its end. {@code isSkippedVoter} tests a node name.
+     */
     record Hooks(
             MemberGuard guard,
-            Runnable onVoteRequested,
+            Function<RequestVoteRequestProto, Runnable> voteObserver,
             Predicate<String> isSkippedVoter,
             FollowerAppender.Observer appenderObserver) {
         void addTo(Parameters parameters) {
@@ -136,14 +140,18 @@ public final class GuardedRpcType implements RpcType {
         }
 
         private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-            hooks.onVoteRequested().run();
+            Runnable onVoteEnded = hooks.voteObserver().apply(request);
             hooks.guard().checkCandidate(request);
             RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
             // A candidate that is refused by one voter would wait a whole timeout for a paused one.
             if (hooks.isSkippedVoter().test(MemberId.parseId(voter.toString()).node())) {
                 throw new IOException(voter + " is not responsive");
             }
-            return VoteConnections.requestVote(services, request);
+            try {
+                return VoteConnections.requestVote(services, request);
+            } finally {
+                onVoteEnded.run();
+            }
         }
     }
 }

@@ -51,7 +51,7 @@ final class LeaderStallDetector {
             if (descending.get(majorityCount - 1) > progress.syncedIndex()) {
                 syncProgress = List.of(progress.term(), progress.syncedIndex());
             }
-            if (progress.syncedIndex() > progress.appliedIndex()) {
+            if (Math.max(progress.syncedIndex(), descending.getFirst()) > progress.appliedIndex()) {
                 // A needed follower that is catching up makes progress too.
                 long catchUpIndex = Math.min(descending.get(majorityCount - 2), progress.appliedIndex());
                 commitProgress = List.of(progress.term(), progress.appliedIndex(), catchUpIndex);

@@ -2,6 +2,7 @@ package dev.tidemark.home.consensus;
 
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile.CorruptFileException;
+import dev.tidemark.core.runtime.UnreadableFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -100,7 +101,7 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
             if (segment.lastIndex > durable.index()) {
                 throw new CorruptFileException(segment.path.toString(), error);
             }
-            LOG.warn("corrupt file {}: {}; the state includes it, so it is deleted", segment.path, error);
+            LOG.warn("unreadable or corrupt file {}: {}; the state includes it, so it is deleted", segment.path, error);
             obsoleteCount = i + 1;
         }
         if (continuesDurable) {
@@ -135,8 +136,7 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
     private static List<SegmentScan> scanSegments(List<LogSegmentFile> segments, LogPosition durable)
             throws IOException {
         List<Callable<SegmentScan>> tasks = segments.stream()
-                .<Callable<SegmentScan>>map(
-                        segment -> () -> SegmentScan.scanEntries(segment, FileDisk.readAllBytes(segment.path), durable))
+                .<Callable<SegmentScan>>map(segment -> () -> segment.scanEntries(durable))
                 .toList();
         try (ExecutorService threads = Executors.newFixedThreadPool(
                 Math.min(Runtime.getRuntime().availableProcessors(), MAX_SCAN_THREAD_COUNT))) {
@@ -145,6 +145,18 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex, long byteCount
                 scans.add(BlockingFutures.awaitResult(scan));
             }
             return scans;
+        }
+    }
+
+    private SegmentScan scanEntries(LogPosition durable) throws IOException {
+        try {
+            return SegmentScan.scanEntries(this, FileDisk.readAllBytes(path), durable);
+        } catch (UnreadableFileException e) {
+            if (lastIndex > durable.index()) {
+                throw e;
+            }
+            // The state includes these entries, so deleting them is only an early purge.
+            return new SegmentScan(0, firstIndex, false, e.getMessage());
         }
     }
 

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -202,8 +203,13 @@ final class MemberSupervisor implements LogRecovery.Listener {
             startServer(identity);
         }
         readErrorMonitor = null;
-        recovery = LogRecovery.startRounds(
-                context, incarnations, forced, witness.findPromises(identity).orElse(null), this);
+        Promises promises = witness.findPromises(identity).orElse(null);
+        // A disk from before the last reboot has a lower number than the witness. A restored one has none, and starts
+        // anew.
+        if (promises != null && incarnations.getNumber(context.node().name()) > 0) {
+            incarnations.raiseNumbers(Map.of(context.node().name(), promises.incarnation()));
+        }
+        recovery = LogRecovery.startRounds(context, incarnations, forced, promises, this);
     }
 
     private MemberIdentity loadIdentity() throws IOException {

@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 public final class RaftReplicatedLog implements ReplicatedLog {
     private static final Duration MONITOR_INTERVAL = Duration.ofMillis(50);
+    private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(1);
 
     // Each of these may block, on a Ratis lock or on the disk, without delaying the others or the role's loop.
     private final ThreadEventLoop supervisorLoop = new ThreadEventLoop("raft-supervisor");
@@ -43,6 +44,10 @@ public final class RaftReplicatedLog implements ReplicatedLog {
     private final MemberSupervisor supervisor;
     private final Object appendLock = new Object();
     private final AtomicBoolean closed = new AtomicBoolean();
+
+    // Confined to monitorLoop.
+    private final StallTimer idleTimer = new StallTimer();
+    private CompletableFuture<?> idleBarrier = CompletableFuture.completedFuture(null);
 
     private RaftReplicatedLog(RoleContext context, LogStorage storage, ReplicatedStateMachine stateMachine) {
         driver = new StateMachineDriver(
@@ -87,6 +92,7 @@ public final class RaftReplicatedLog implements ReplicatedLog {
         log.monitorLoop.schedulePeriodically(
                 MONITOR_INTERVAL,
                 () -> log.supervisor.findMember().ifPresent(member -> member.maybeAbandonTerm(stallDetector)));
+        log.monitorLoop.schedulePeriodically(MONITOR_INTERVAL, log::maybeAppendBarrier);
         return log;
     }
 
@@ -141,6 +147,15 @@ public final class RaftReplicatedLog implements ReplicatedLog {
             driver.closeDriver();
             List.of(supervisorLoop, monitorLoop, appendLoop, statusLoop, uploadLoop, downloadLoop)
                     .forEach(ThreadEventLoop::close);
+        }
+    }
+
+    /** A sequencer that hangs in a read of the disk appends nothing, and the leader would look idle instead of stalled. */
+    private void maybeAppendBarrier() {
+        TermAppends led = driver.getLeaderTerm();
+        LogPosition position = led != null && idleBarrier.isDone() ? driver.getAppliedPosition() : null;
+        if (idleTimer.pollStalled(position, MAX_IDLE_TIME, System.nanoTime()) && led != null) {
+            idleBarrier = append(led.getTerm(), new byte[0]);
         }
     }
 

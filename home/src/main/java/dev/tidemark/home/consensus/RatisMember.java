@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -73,6 +74,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     private final LeaderWatchdog watchdog;
     private final CommitLagTracker lagTracker;
     private final VoteConnections voteConnections;
+    private final ElectionBackoff electionBackoff;
     private final ConnectionResetter connectionResetter;
     private final RatisStateMachine stateMachine;
     private final RaftServer server;
@@ -138,9 +140,10 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                 .setParameters(RatisConfiguration.createParameters(
                         context.node(),
                         context.settings(),
-                        new GuardedRpcType.Hooks(guard, voteRequestCount::incrementAndGet, this::isSkippedVoter, this)))
+                        new GuardedRpcType.Hooks(guard, this::startVoteRequest, this::isSkippedVoter, this)))
                 .build();
         division = server.getDivision(groupId);
+        electionBackoff = new ElectionBackoff(division);
         connectionResetter = new ConnectionResetter(division);
         voteConnections = new VoteConnections(division, connectionResetter::recordReply);
     }
@@ -190,7 +193,7 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         // After any exception, such as a failure to store its term, Ratis ends the election and remains a candidate.
         if (electionTimer.pollStalled(
                 division.getInfo().isCandidate() ? voteRequestCount.get() : null,
-                context.settings().get(ConsensusSettings.ELECTION_TIMEOUT).multipliedBy(10),
+                Duration.ofMillis(10L * division.properties().minRpcTimeoutMs()),
                 System.nanoTime())) {
             onFailure("the candidate has stopped requesting votes; it may be unable to store its term");
         }
@@ -205,8 +208,15 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
 
     /** Starts a pre-vote if the leader has failed. Called on the loop only. */
     void maybeCampaign() {
-        // A probe can wait behind a backlog of entries, which heartbeats do not.
-        listActiveFollowers(TRANSFER_TIMEOUT).map(FollowerInfo::getId).forEach(connectionResetter::recordReply);
+        if (findLeader().isPresent()) {
+            electionBackoff.resetTimeouts();
+        }
+        // A probe can wait behind a backlog of entries. Heartbeats prove nothing, because they have their own
+        // connection.
+        appenders.stream()
+                .filter(FollowerAppender::pollAnswered)
+                .map(FollowerAppender::getFollowerId)
+                .forEach(connectionResetter::recordReply);
         connectionResetter.resetAfterOutage(context.endpoint()::isResponsive);
         voteConnections.maybeProbeMembers(context.endpoint()::isResponsive);
         if (!campaignDeferred
@@ -238,8 +248,14 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         LeaderStallDetector.Progress progress = null;
         if (isLeader(term) && term != abandonedTerm) {
             Collection<RaftPeer> peers = division.getRaftConf().getCurrentPeers();
-            List<Long> matchIndexes = listActiveFollowers(electionTimeout.multipliedBy(3))
-                    .filter(follower -> peers.contains(follower.getPeer()))
+            // An appender that hangs in a read of the log sends no heartbeats, so those of the transport decide.
+            List<Long> matchIndexes = appenders.stream()
+                    .map(FollowerAppender::getFollower)
+                    .filter(follower -> peers.contains(follower.getPeer())
+                            && context.endpoint()
+                                    .isResponsive(
+                                            MemberId.parseId(follower.getId().toString())
+                                                    .node()))
                     .map(FollowerInfo::getMatchIndex)
                     .toList();
             // A restarted server replays entries that the driver has already applied.
@@ -251,16 +267,17 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                     peers.size());
         }
         detector.pollStall(progress, System.nanoTime()).ifPresent(reason -> {
-            LOG.warn(
-                    "log node [{}] stops leading term {}, because {}",
-                    context.node().name(),
-                    term,
-                    reason);
             // Its log is the longest, so it could win the next election.
             earliestCampaignNanos =
                     System.nanoTime() + electionTimeout.multipliedBy(10).toNanos();
             abandonedTerm = term;
             driver.endLeadership(driver.getLeaderTerm());
+            // Last, because the output may be a file on the same disk.
+            LOG.warn(
+                    "log node [{}] stops leading term {}, because {}",
+                    context.node().name(),
+                    term,
+                    reason);
         });
     }
 
@@ -447,6 +464,11 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
     @Override
     public void onUnreadableEntry(RaftLogIOException cause) {
         onFailure("cannot read the log: " + cause);
+    }
+
+    private Runnable startVoteRequest(RequestVoteRequestProto request) {
+        voteRequestCount.incrementAndGet();
+        return electionBackoff.startRequest(request.getPreVote());
     }
 
     private CompletableFuture<Boolean> awaitSynced(LogPosition position) {

@@ -106,9 +106,10 @@ final class StateMachineDriver {
         TermAppends led = leaderTerm;
         if (led != null && led.hasEnded()) {
             leaderTerm = null;
-            LOG.info("no longer leading term {}", led.getTerm());
             invokeCallback(stateMachine::onLeadershipLost);
             led.failAppends();
+            // Last, because the output may be a file on a hung disk.
+            LOG.info("no longer leading term {}", led.getTerm());
         }
     }
 

@@ -22,6 +22,12 @@ class LeaderStallDetectorTest {
     }
 
     @Test
+    void reportsAHungDiskLaterIfANeededFollowerLags() {
+        assertThat(pollUntilStall(_ -> new Progress(1, 5, 5, List.of(9L, 1L), 3)))
+                .contains("it has completed no append for 4800 ms");
+    }
+
+    @Test
     void reportsEntriesThatReachNoFollower() {
         assertThat(pollUntilStall(poll -> new Progress(1, 6 + poll, 5, List.of(5L, 5L), 3)))
                 .contains("it has completed no append for 4800 ms");

@@ -311,4 +311,31 @@ class LogRestartTest {
             cluster.assertConverged();
         }
     }
+
+    @Test
+    void electsNoLeaderOnADiskFromBeforeTheLastRebootUnlessForced(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.hasWitnesses = true;
+            cluster.startAll();
+            cluster.killAll();
+            List<String> names = cluster.getTopology().listLogNodes();
+            for (String name : names) {
+                cluster.copyDisk(name, name + "-backup");
+                cluster.wipeDisk(name + "-witness");
+            }
+            cluster.startAll();
+            cluster.killAll();
+            for (String name : names) {
+                cluster.copyDisk(name + "-backup", name);
+                cluster.startNode(name);
+            }
+            await().until(() ->
+                    names.stream().allMatch(name -> cluster.getStatus(name).activity() != Activity.INACTIVE));
+            assertRemainsTrue(() -> cluster.findLeader().isEmpty());
+            cluster.killAll();
+            cluster.settings.put(RecoveryOverride.FORCE_RECOVERY.key(), "true");
+            cluster.startAll();
+            cluster.assertConverged();
+        }
+    }
 }

@@ -49,6 +49,14 @@ class LogStorageTest {
         assertThat(openSegment).isSymbolicLink();
     }
 
+    @Test
+    void purgesAnUnreadableSegmentThatTheStateIncludes() throws IOException {
+        Files.delete(openSegment);
+        Files.createSymbolicLink(openSegment.resolveSibling("log_0-9"), directory);
+        storage.prepareLog(GROUP, new LogPosition(1, 9));
+        assertThat(storage.listSegments(GROUP)).isEmpty();
+    }
+
     /** After a failed sync, another sync of the same file succeeds without writing its pages. */
     @Test
     void copiesTheOpenSegmentToANewFile() throws IOException {

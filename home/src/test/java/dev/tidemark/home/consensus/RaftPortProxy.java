@@ -6,6 +6,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +27,7 @@ final class RaftPortProxy implements Closeable {
     private final Predicate<String> isDead;
     private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
     private final Set<Socket> stalledClients = ConcurrentHashMap.newKeySet();
+    private final Map<Socket, Long> byteCountsBySource = new ConcurrentHashMap<>();
     private final AtomicLong byteCount = new AtomicLong();
     private volatile int targetPort;
     private volatile long nanosPerByte;
@@ -47,6 +50,12 @@ final class RaftPortProxy implements Closeable {
     /** Makes the open connections lose every further byte, like TCP connections in a long retransmission backoff. */
     void stallConnections() {
         stalledClients.addAll(clients);
+    }
+
+    /** Stalls only the connection that has carried the most bytes. */
+    void stallBusiestConnection() {
+        stalledClients.add(Collections.max(byteCountsBySource.entrySet(), Map.Entry.comparingByValue())
+                .getKey());
     }
 
     /** Limits each connection to about {@code bytesPerSecond}. */
@@ -107,6 +116,7 @@ final class RaftPortProxy implements Closeable {
                     Thread.sleep(10);
                 }
                 byteCount.addAndGet(length);
+                byteCountsBySource.merge(source, (long) length, Long::sum);
                 LockSupport.parkNanos(length * nanosPerByte);
                 if (!stalledClients.contains(source)) {
                     destination.getOutputStream().write(buffer, 0, length);

@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -149,6 +152,52 @@ class ReplicatedLogTest {
             cluster.startAll();
             cluster.assertConverged();
             cluster.getTopology().listLogNodes().forEach(cluster::stallConnections);
+            cluster.assertConverged();
+        }
+    }
+
+    @Test
+    void electsALeaderAlthoughEachVoteTakesLongerThanTheElectionTimeout(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            List<String> voters = cluster.listFollowers().stream()
+                    .map(name -> cluster.getMemberId(name).toString())
+                    .toList();
+            Map<Object, Long> termsByVoter = new ConcurrentHashMap<>();
+            long term = cluster.awaitLeader().state().ledTerm;
+            // Like a slow disk, this delays the first request of each term, for which a voter stores that term.
+            CodeInjectionForTesting.put("RaftServerImpl.requestVote", (voter, _, arguments) -> {
+                if (voters.contains(voter.toString()) && (long) arguments[0] > termsByVoter.getOrDefault(voter, term)) {
+                    termsByVoter.put(voter, (long) arguments[0]);
+                    new CompletableFuture<Boolean>()
+                            .completeOnTimeout(true, 600, TimeUnit.MILLISECONDS)
+                            .join();
+                }
+                return true;
+            });
+            cluster.killNode(cluster.awaitLeader().name());
+            cluster.assertConverged();
+        } finally {
+            CodeInjectionForTesting.remove("RaftServerImpl.requestVote");
+        }
+    }
+
+    @Test
+    void probesItsDiskWhileNothingIsAppended(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 1)) {
+            cluster.startAll();
+            long index = cluster.getStatus("log0").lastPosition().index();
+            await().until(() -> cluster.getStatus("log0").lastPosition().index() > index);
+        }
+    }
+
+    @Test
+    void replacesAStalledConnectionForEntriesWhileHeartbeatsPass(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            cluster.startAll();
+            cluster.writeValues(10, 100_000);
+            cluster.assertConverged();
+            cluster.getProxy(cluster.listFollowers().getFirst()).stallBusiestConnection();
             cluster.assertConverged();
         }
     }
