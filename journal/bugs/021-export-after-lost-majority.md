@@ -18,7 +18,7 @@ backup has no version, and only that condition. A conflict is now a rejected row
 `operator_export_after_lost_majority`, which is the only test of an export after a lost majority.
 
 **Cost.** Two endpoints, one relay request, one write condition and a header line. `export` and `load` need a cluster of this
-release. A leader of 0.2.0 ignores the condition.
+release. See bug 145.
 
 **Tried or considered in vain.** Refusing a backup that is no prefix would pass the script, but leaves the operator no way to
 rescue the writes. Letting `load` read each document first and write with `if_seq_no` cannot see tombstones, and cannot be

@@ -20,4 +20,4 @@ that has a document that was written after the restore.
 **Tried or considered in vain.** `load` does not repeat a lost rebuild, but exits with 1 and names it: the exported region may be
 a canary, whose layout must not reach the others (bug 25).
 
-**What remains.** If the only new writes to such a predecessor are deletes, they go with it, because a search cannot see them.
+The first version of this fix caused bug 143, and left bug 144.

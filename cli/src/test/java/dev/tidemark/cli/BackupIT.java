@@ -69,6 +69,13 @@ class BackupIT {
         cluster.execute(HOME, "DELETE", "/exported/_doc/relisted", "");
         cluster.createIndex("recreated", ONE_SHARD);
         cluster.execute(HOME, "PUT", "/recreated/_doc/old", "{}");
+        cluster.createIndex("previous", ONE_SHARD);
+        cluster.execute(HOME, "PUT", "/previous/_alias/moved", "");
+        cluster.execute(
+                HOME,
+                "POST",
+                "/previous/_rebuild",
+                "{\"settings\": {\"number_of_shards\": 2}, \"cutover\": \"manual\"}");
         Path backup = processes.getDirectory().resolve("backup");
         CompletableFuture<String> command =
                 CompletableFuture.supplyAsync(() -> runCommand(0, "backup", "--url", getUrl(), "--to", backup));
@@ -109,7 +116,7 @@ class BackupIT {
         checkRefusedFreshness("items");
 
         assertThat(exportIndex(0, backup, "shop")).contains("exported 3 documents and 2 deletes");
-        exportIndex(0, backup, "recreated");
+        List.of("recreated", "previous", "next").forEach(index -> exportIndex(0, backup, index));
         assertThat(exportIndex(0, backup, "lost")).contains("exported 0 documents and 0 deletes");
         assertThat(loadExport(1, "shop")).contains("after the re-seed");
         cluster.execute(HOME, "PUT", "/exported/_doc/rewritten", "{\"state\":\"newer\"}");
@@ -186,6 +193,18 @@ class BackupIT {
         cluster.execute(HOME, "PUT", "/exported/_doc/rewritten?version=9&version_type=external", "{}");
         cluster.execute(HOME, "PUT", "/exported/_doc/transient", "{}");
         cluster.execute(HOME, "DELETE", "/exported/_doc/transient", "");
+        cluster.createIndex("next", ONE_SHARD);
+        cluster.execute(HOME, "DELETE", "/previous/_alias/moved", "");
+        cluster.execute(HOME, "PUT", "/next/_alias/moved", "");
+        cluster.execute(HOME, "POST", "/previous/_rebuild/_cutover", "");
+        for (String region : cluster.listRegions()) {
+            waitFor("the cutover")
+                    .until(() -> cluster.execute(region, "GET", "/previous/_count", "")
+                                    .requiredAt("/_shards/total")
+                                    .asInt()
+                            == 2);
+        }
+        cluster.execute(HOME, "DELETE", "/previous/_rebuild/_previous", "");
         cluster.execute(HOME, "DELETE", "/recreated", "");
         cluster.createIndex("recreated", ONE_SHARD);
         cluster.execute(HOME, "PUT", "/recreated/_doc/new", "{\n}");
@@ -196,6 +215,11 @@ class BackupIT {
             assertThat(loadExport(1, "shop")).contains("[rewritten] was written again", "4 saved", "1 rejected");
             loadExport(0, "recreated");
         }
+        assertThat(send(HOME, "DELETE", "/moved/_doc/sold", "").describe()).contains("_seq_no");
+        assertThat(loadExport(1, "previous")).contains("had another layout");
+        assertThat(loadExport(1, "next")).contains("index [previous] has writes of the recovered home", "sold");
+        assertThat(cluster.execute(HOME, "GET", "/_alias/moved", "").propertyNames())
+                .containsExactly("previous");
         assertThat(loadExport(0, "lost")).contains("created index [lost]");
         assertThat(send(HOME, "GET", "/shop/_doc/rewritten", "").body())
                 .asString()

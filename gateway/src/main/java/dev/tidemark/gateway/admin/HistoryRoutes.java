@@ -1,5 +1,6 @@
 package dev.tidemark.gateway.admin;
 
+import dev.tidemark.channel.backfill.BackfillRequest;
 import dev.tidemark.channel.relay.DeleteScan;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
@@ -8,6 +9,9 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.config.Role;
 import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.core.record.DocumentRecord;
+import dev.tidemark.core.record.HashRange;
+import dev.tidemark.core.record.RecordCodec;
 import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
@@ -24,6 +28,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The endpoints through which {@code export} and {@code load} compare a region's history with home's. */
 public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter waiter) {
@@ -45,15 +51,12 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
      * An index as a region serves it.
      *
      * @param id the position at which the index was created
-     * @param layoutSeqNo the position at which its generation began
      */
-    public record ServedIndex(
-            long id, String name, long layoutSeqNo, List<String> aliases, JsonNode settings, JsonNode mappings) {
+    public record ServedIndex(long id, String name, List<String> aliases, JsonNode settings, JsonNode mappings) {
         public static ServedIndex describeIndex(IndexMetadata index, Generation generation) {
             return new ServedIndex(
                     index.id(),
                     index.name(),
-                    generation.beginSeqNo(),
                     index.aliases(),
                     Layouts.renderSettings(generation.layout()).required("index"),
                     Layouts.renderMappings(generation.layout()));
@@ -67,6 +70,11 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
     public List<Route> listRoutes() {
         return List.of(
                 Route.of("GET /_history", Access.ADMIN, HomeCalls.TIMEOUT_PARAMETERS, this::describeHistory),
+                Route.of(
+                        "GET /_history/changes",
+                        Access.ADMIN,
+                        Set.of("index_id", "after", "cursor"),
+                        this::scanChanges),
                 Route.of("GET /_history/{node}/deletes", Access.ADMIN, Set.of("index_id", "after"), this::scanDeletes));
     }
 
@@ -100,6 +108,29 @@ public record HistoryRoutes(RoleContext context, HomeCalls home, RegionWaiter wa
         return context.endpoint()
                 .call(new Address(node, Role.RELAY), Lane.BULK, scan, SCAN_TIMEOUT)
                 .thenApply(page -> RestResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(page)));
+    }
+
+    /** Reads home's store, which also has the tombstones, at or past this region's read point. */
+    private CompletableFuture<RestResponse> scanChanges(RestRequest request) {
+        long indexId = request.getParameter("index_id", Long::parseLong, 0L);
+        long afterSeqNo = request.getParameter("after", Long::parseLong, 0L);
+        HashRange range = new HashRange(
+                Integer.toUnsignedLong(request.getParameter("cursor", Integer::parseUnsignedInt, 0)),
+                HashRange.HASH_COUNT);
+        return waiter.fetchReadPoint()
+                .thenCompose(point -> home.callIdempotent(
+                        request,
+                        new BackfillRequest(
+                                indexId, range, afterSeqNo, point.tick().seqNo(), 1)))
+                .thenApply(chunk -> {
+                    ObjectNode body = Json.MAPPER.createObjectNode();
+                    ArrayNode ids = body.putArray("ids");
+                    RecordCodec.decodeRecords(chunk.payload())
+                            .forEach(record -> ids.add(((DocumentRecord) record).id()));
+                    long endHash = chunk.range().end();
+                    body.put("cursor", endHash == HashRange.HASH_COUNT ? null : Long.toString(endHash));
+                    return RestResponse.ofJson(200, body);
+                });
     }
 
     private List<String> listRelays() {

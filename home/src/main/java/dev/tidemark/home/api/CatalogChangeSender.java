@@ -116,7 +116,7 @@ public final class CatalogChangeSender {
                     requestId,
                     timestamp,
                     leaderArrivalNanos,
-                    new ClockSample(timestamp, nowNanos).convertDeadline(deadlineNanos),
+                    new ClockSample(timestamp, nowNanos, true).convertDeadline(deadlineNanos),
                     knownSeqNo,
                     unconfirmedAfterSeqNo);
             callLeader(lane, request, false, this::handleResult, failure -> {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * watermark}, in the history of {@code epochs}.
  *
  * @param backupIndex the same index in the backup, or null if it was created later
+ * @param regionAliases those of every index. One that has moved is left to the export of its new index.
  */
 public record ExportHeader(
         int formatVersion,
@@ -17,7 +18,8 @@ public record ExportHeader(
         long watermark,
         List<History.Epoch> epochs,
         ServedIndex index,
-        @Nullable ServedIndex backupIndex) {
+        @Nullable ServedIndex backupIndex,
+        List<String> regionAliases) {
     /** The only property of the line. */
     public static final String PROPERTY_NAME = "_export";
 

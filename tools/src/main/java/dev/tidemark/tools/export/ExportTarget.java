@@ -7,6 +7,7 @@ import dev.tidemark.gateway.admin.HistoryRoutes.ServedIndex;
 import dev.tidemark.tools.client.RestRequest;
 import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -95,21 +96,29 @@ public final class ExportTarget {
             return;
         }
         if (existing != null) {
-            deletePredecessor();
+            deletePredecessor(existing);
         }
         sendChange("PUT", getIndexPath(), Map.of("settings", exported.settings(), "mappings", exported.mappings()));
         log.accept("created index [" + exported.name() + "]");
     }
 
-    private void deletePredecessor() throws IOException {
-        Object search = Map.of("size", 1, "_source", false, "sort", "_seq_no", "search_after", List.of(sharedSeqNo));
-        if (!sendIdempotent("POST", getIndexPath() + "/_search", search)
-                .requiredAt("/hits/hits")
-                .isEmpty()) {
-            throw new IOException("index [" + exported.name() + "] was deleted and created again after the backup, but"
-                    + " the restored one has new documents, above seq_no " + sharedSeqNo
-                    + "; save those, delete the index, and load again");
+    /** Fails if the recovered home has saved a write or a delete in {@code index}. The operator must then make {@code change}. */
+    private void requireNoNewWrite(ServedIndex index, String change) throws IOException {
+        sendIdempotent("POST", "/" + RestRequest.encodeSegment(index.name()) + "/_refresh", "");
+        String path = "/_history/changes?index_id=" + index.id() + "&after=" + sharedSeqNo + "&cursor=";
+        for (String cursor = "0"; cursor != null; ) {
+            JsonNode page = sendIdempotent("GET", path + cursor, "");
+            if (!page.required("ids").isEmpty()) {
+                throw new IOException("index [" + index.name() + "] has writes of the recovered home, above seq_no "
+                        + sharedSeqNo + ", such as to " + page.get("ids") + ", but the export replaces it; " + change
+                        + ", load again, and repeat those writes");
+            }
+            cursor = page.required("cursor").stringValue(null);
         }
+    }
+
+    private void deletePredecessor(ServedIndex predecessor) throws IOException {
+        requireNoNewWrite(predecessor, "delete it");
         sendChange("DELETE", getIndexPath(), "");
         log.accept("deleted index [" + exported.name() + "], which was deleted and created again after the backup");
     }
@@ -131,16 +140,15 @@ public final class ExportTarget {
         }
     }
 
-    /** Moves the aliases, now that the index has its documents. Fails if the index lacks an exported rebuild. */
+    /** Moves the aliases, now that the index has its documents. Fails if its layout is not the exported one. */
     public void finishIndex() throws IOException {
         updateAliases();
         Optional<ServedIndex> existing = findHomeIndex().filter(index -> !isPredecessor(index));
-        if (exported.layoutSeqNo() > sharedSeqNo
-                && existing.filter(index -> !describeLayout(index).equals(describeLayout(exported)))
-                        .isPresent()) {
-            throw new IOException(
-                    "the rows are loaded, but index [" + exported.name() + "] had another layout in the"
-                            + " exported region; rebuild it with the settings and mappings of [index] in the file's first line");
+        if (existing.filter(index -> !describeLayout(index).equals(describeLayout(exported)))
+                .isPresent()) {
+            throw new IOException("the rows are loaded, but index [" + exported.name() + "] had another layout in the"
+                    + " exported region; unless that is intended, rebuild it with the settings and mappings of"
+                    + " [index] in the file's first line");
         }
     }
 
@@ -154,13 +162,21 @@ public final class ExportTarget {
         List<String> addedAliases = exported.aliases().stream()
                 .filter(alias -> !originalAliases.contains(alias))
                 .toList();
+        List<ServedIndex> previousHolders = homeIndexes.stream()
+                .filter(index ->
+                        !index.name().equals(exported.name()) && !Collections.disjoint(index.aliases(), addedAliases))
+                .toList();
+        String change = "make sure that the aliases " + addedAliases + " name [" + exported.name() + "]";
+        for (ServedIndex index : previousHolders) {
+            requireNoNewWrite(index, change);
+        }
         ArrayNode actions = Json.MAPPER.createArrayNode();
         for (ServedIndex index : homeIndexes) {
             for (String alias : index.aliases()) {
                 boolean removed = index.name().equals(exported.name())
                         ? !isPredecessor(index)
                                 && originalAliases.contains(alias)
-                                && !exported.aliases().contains(alias)
+                                && !header.regionAliases().contains(alias)
                         : addedAliases.contains(alias);
                 if (removed) {
                     actions.addObject()
@@ -177,6 +193,10 @@ public final class ExportTarget {
         if (!actions.isEmpty()) {
             sendChange("POST", "/_aliases", Map.of("actions", actions));
             log.accept("changed the aliases " + actions);
+        }
+        // A writer may have used an alias since the first check.
+        for (ServedIndex index : previousHolders) {
+            requireNoNewWrite(index, change);
         }
     }
 

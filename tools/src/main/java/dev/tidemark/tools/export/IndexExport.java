@@ -73,7 +73,15 @@ public final class IndexExport {
                 .map(found -> ServedIndex.describeIndex(found, found.getTargetGeneration()))
                 .orElse(null);
         header = new ExportHeader(
-                ExportHeader.FORMAT_VERSION, afterSeqNo, region.watermark(), region.epochs(), index, backupIndex);
+                ExportHeader.FORMAT_VERSION,
+                afterSeqNo,
+                region.watermark(),
+                region.epochs(),
+                index,
+                backupIndex,
+                region.indexes().stream()
+                        .flatMap(other -> other.aliases().stream())
+                        .toList());
     }
 
     static RegionHistory fetchHistory(RestTarget gateway) throws IOException {

@@ -215,6 +215,10 @@ public final class DocumentUpload {
                     item.lineNumber(),
                     "document [" + item.id() + "] has a version above 0, so it may be newer than this row; pass"
                             + " --version-field NAME, or --overwrite if no writer uses external versions"));
+        } else if (result.status() == 400 && result.error().contains("[if_max_seq_no]")) {
+            throw new IOException(
+                    "the cluster has nodes of an earlier release; finish the upgrade, or use that release's load: "
+                            + result.error());
         } else if (List.of(400, 409, 410, 413).contains(result.status())) {
             rejectRow(new Row.Rejected(item.lineNumber(), result.error()));
         } else {
