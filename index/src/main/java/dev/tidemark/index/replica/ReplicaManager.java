@@ -480,6 +480,8 @@ public final class ReplicaManager {
                     MAX_REOPEN_DELAY.toNanos());
             slot.failedNanos = now;
             retainedReaders.handleFailure(replica, cause);
+            retainedReaders.pruneTicks(
+                    shard, pointHistory.getRecentSeqNo(), getRegion().getPointSeqNo());
             stopReplica(shard, slot);
             reportFailure(shard);
         }
