@@ -115,3 +115,21 @@ comparisons. With slower heartbeats too, it took 212 s. These are single runs be
 ## Wrong guesses
 - The first runs filled OpenSearch's heap. The cause was the minimizer: it removed `min_doc_count` from a histogram of 1e60.
 - Without a comparison of every document's doc values before the searches, one wrongly indexed value gave hundreds of differences.
+
+## Flushes, deletes, merges and last pages
+
+Testers found seven wrong answers that this test had missed. It stopped after three pages, sent each search once, and
+compared scores only without deletes. It now pages every sort to the end, and `LifecycleComparison` repeats searches across
+flushes, updates, deletes and a merge. Giving OpenSearch the same history would have made scores incomparable, so it gets a new
+index of the live documents at each stage.
+
+Ten rules had excused a difference from an error text or a field name alone. Each now confirms its cause, mostly by requiring
+that OpenSearch gives Tidemark's response to an equivalent search. The rules for an infinite score, `cardinality` under
+`min_score`, fuzzy queries on doc values, `cross_fields` phrases and `sort: frequency` were not triggered in these runs.
+
+| seed | lifecycle indexes | unexplained |
+| --- | --- | --- |
+| 1 | 4 | None |
+| 7000 | 10 | OpenSearch overflows a sort by the sum of integers, which is now a rule. One phrase prefix that Tidemark refused was minimized to `too_many_clauses`; the minimizer now keeps the type of the error. |
+
+Neither run found a new wrong answer of Tidemark. The extended test was not run against the unfixed build.

@@ -7,6 +7,7 @@ import dev.tidemark.cli.differential.DateFormatVariants;
 import dev.tidemark.cli.differential.DifferenceReport;
 import dev.tidemark.cli.differential.FixedComparison;
 import dev.tidemark.cli.differential.GeneratedComparison;
+import dev.tidemark.cli.differential.LifecycleComparison;
 import dev.tidemark.cli.differential.ServerPair;
 import dev.tidemark.cli.differential.ShopScenario;
 import dev.tidemark.core.Json;
@@ -25,11 +26,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IOConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -44,6 +48,8 @@ import tools.jackson.databind.node.ObjectNode;
 class OpenSearchDifferentialIT {
     private static final long SEED = Long.getLong("differential.seed", 1);
     private static final int GENERATED_INDEX_COUNT = Integer.getInteger("differential.indexes", 12);
+    private static final int LIFECYCLE_COUNT = Integer.getInteger("differential.lifecycles", 4);
+    private static final long LIFECYCLE_SEED_OFFSET = 1_000_000;
     private static final int INDEX_BATCH_SIZE = 12;
     private static final int THREAD_COUNT = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 12);
     private static final int FIXED_SEQUENCE_COUNT = 20;
@@ -126,6 +132,7 @@ class OpenSearchDifferentialIT {
                 report.writeFiles();
             }
             awaitSteps();
+            compareLifecycles(servers, cluster);
         } finally {
             threads.shutdownNow();
             report.writeFiles();
@@ -135,7 +142,36 @@ class OpenSearchDifferentialIT {
                 .as("first of %d differences with seed %d; see %s", differences.size(), SEED, reportDirectory)
                 .isEmpty();
         assertThat(report.listRequestKinds())
-                .contains("generated scroll: completed", "generated point in time: completed");
+                .contains(
+                        "generated scroll: completed",
+                        "generated point in time: completed",
+                        "lifecycle flush: seen",
+                        "lifecycle second flush: seen",
+                        "lifecycle merge: seen");
+    }
+
+    /** Creates and deletes no index during the comparisons, because that can move shards. */
+    private void compareLifecycles(ServerPair servers, TestCluster cluster) throws Exception {
+        for (int start = 0; start < LIFECYCLE_COUNT; start += INDEX_BATCH_SIZE) {
+            List<LifecycleComparison> batch = IntStream.range(
+                            start, Math.min(LIFECYCLE_COUNT, start + INDEX_BATCH_SIZE))
+                    .mapToObj(i -> new LifecycleComparison(
+                            servers, LIFECYCLE_SEED_OFFSET + SEED + i, indexId -> listSegments(cluster, indexId)))
+                    .toList();
+            batch.forEach(lifecycle -> startStep(lifecycle::createIndex));
+            awaitSteps();
+            batch.forEach(lifecycle -> startStep(lifecycle::compareStages));
+            awaitSteps();
+            batch.forEach(LifecycleComparison::deleteIndex);
+            report.writeFiles();
+        }
+    }
+
+    private static Set<String> listSegments(TestCluster cluster, String indexId) {
+        return DiskFaults.listFiles(cluster.getProcesses().getDirectory().resolve("data")).stream()
+                .filter(file -> file.toString().matches(".*/" + indexId + "-\\d+-\\d+/scratch-\\d+/\\w+\\.si"))
+                .map(file -> file.getFileName().toString())
+                .collect(Collectors.toSet());
     }
 
     /** Creates indexes ahead of their searches, so that their first documents are flushed by then. */

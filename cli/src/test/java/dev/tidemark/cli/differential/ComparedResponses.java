@@ -23,6 +23,10 @@ record ComparedResponses(ObjectNode request, int expectedStatus, JsonNode expect
         return expectedStatus == other.expectedStatus && actualStatus == other.actualStatus;
     }
 
+    boolean hasSameErrorType(ComparedResponses other) {
+        return actual.at("/error/type").equals(other.actual.at("/error/type"));
+    }
+
     String describeOutcome() {
         if (expectedStatus >= 400) {
             return expectedStatus >= 500 ? "no reference" : "rejected";

@@ -2,6 +2,8 @@ package dev.tidemark.cli.differential;
 
 import static dev.tidemark.cli.differential.RandomJson.createObject;
 
+import dev.tidemark.core.Json;
+import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.mapping.DateFormat;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Rewrites a search into one that has the same meaning, but avoids the cause of one known difference. */
@@ -127,5 +130,104 @@ final class EquivalentSearches {
             }
         }
         return copies;
+    }
+
+    static ObjectNode useStandardAnalyzer(ObjectNode search) {
+        ObjectNode copy = search.deepCopy();
+        for (JsonNode query : RequestMinimizer.listQueries(copy)) {
+            query.forEachEntry((type, body) -> {
+                if (type.equals("multi_match") || type.equals("simple_query_string")) {
+                    ((ObjectNode) body).put("analyzer", "standard");
+                } else if (type.matches("match(_phrase|_phrase_prefix|_bool_prefix)?")) {
+                    body.properties()
+                            .forEach(field -> field.setValue((field.getValue() instanceof ObjectNode parameters
+                                            ? parameters
+                                            : createObject("query", field.getValue()))
+                                    .put("analyzer", "standard")));
+                }
+            });
+        }
+        return copy;
+    }
+
+    static ObjectNode moveMinScoreIntoQuery(ObjectNode search) {
+        ObjectNode copy = search.deepCopy();
+        return copy.remove("min_score") == null
+                ? copy
+                : copy.set(
+                        "query",
+                        createObject("function_score", search.deepCopy().retain("query", "min_score")));
+    }
+
+    /** Returns a copy of {@code search} with a {@code constant_score} around each query for both values of a boolean without doc values. */
+    static ObjectNode scoreBothBooleansAsConstant(ObjectNode search, GeneratedIndex index) {
+        ObjectNode copy = search.deepCopy();
+        for (GeneratedField field :
+                index.listFields(candidate -> candidate.hasType("boolean") && !candidate.hasDocValues())) {
+            for (JsonNode query : RequestMinimizer.listQueries(copy)) {
+                JsonNode bounds = query.path("range").path(field.name());
+                boolean hasBothTerms = query.path("terms")
+                                .path(field.name())
+                                .valueStream()
+                                .map(JsonNode::asString)
+                                .distinct()
+                                .count()
+                        == 2;
+                if (hasBothTerms || (bounds.isObject() && containsBothBooleans(bounds))) {
+                    ObjectNode constant = createObject(
+                            "filter",
+                            query.deepCopy(),
+                            "boost",
+                            query.findPath("boost").asDouble(1));
+                    ((ObjectNode) query).removeAll().set("constant_score", constant);
+                }
+            }
+        }
+        return copy;
+    }
+
+    private static boolean containsBothBooleans(JsonNode bounds) {
+        return !bounds.has("gt")
+                && !bounds.has("lt")
+                && (!bounds.has("from") || bounds.path("include_lower").asBoolean(true))
+                && (!bounds.has("to") || bounds.path("include_upper").asBoolean(true))
+                && Stream.of("gte", "from").noneMatch(key -> bounds.path(key).asBoolean(false))
+                && Stream.of("lte", "to").allMatch(key -> bounds.path(key).asBoolean(true));
+    }
+
+    /** Returns a copy of {@code search} in which each {@code multi_match} lists the searchable fields of its patterns. */
+    static ObjectNode expandFieldPatterns(ObjectNode search, GeneratedIndex index) {
+        ObjectNode copy = search.deepCopy();
+        for (JsonNode node : copy.findValues("multi_match")) {
+            ObjectNode query = (ObjectNode) node;
+            List<String> patterns = query.path("fields").isEmpty()
+                    ? List.of("*")
+                    : query.get("fields").valueStream().map(JsonNode::asString).toList();
+            ArrayNode names = query.putArray("fields");
+            for (String boosted : patterns) {
+                String pattern = boosted.split("\\^", 2)[0];
+                if (pattern.equals("*") && !query.has("lenient")) {
+                    query.put("lenient", true);
+                }
+                if (pattern.contains("*")) {
+                    index.listFields(field -> field.isSearchable()
+                                    && !field.hasType("geo_point")
+                                    && Wildcards.matchesWildcard(pattern, field.name()))
+                            .forEach(field -> names.add(field.name() + boosted.substring(pattern.length())));
+                } else {
+                    names.add(boosted);
+                }
+            }
+        }
+        return copy;
+    }
+
+    /**
+     * Returns a copy of {@code search} without the dates that OpenSearch cannot round up. It can round them down, so date math supplies the
+     * end of their day or minute.
+     */
+    static ObjectNode replaceRoundedDates(ObjectNode search) {
+        return (ObjectNode) Json.MAPPER.readTree(
+                search.toString().replaceAll("(\\d [AP]M)\"", "$1||/m\"").replaceAll("(\\d-W\\d+-\\d)\"", "$1||/d\""));
     }
 }

@@ -13,13 +13,19 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Compares the two systems on the index, documents and searches of one seed. */
 public final class GeneratedComparison {
+    private static final String SEARCH_ENDPOINT = "/_search?typed_keys=true&allow_partial_search_results=false";
     private static final int SEARCH_COUNT = 400;
     private static final int MAX_DIFFERENCE_COUNT = 8;
     private static final int BULK_SIZE = 100;
+    private static final int PAGE_COUNT = 5;
+
+    /** Both caches of results store a search when it is sent the second time. */
+    private static final int REPEAT_COUNT = 2;
 
     /** OpenSearch never answers about one generated search in 5,000. */
     private static final Duration ORACLE_TIMEOUT = Duration.ofSeconds(15);
@@ -44,6 +50,18 @@ public final class GeneratedComparison {
         random = new RandomJson(new SplittableRandom(seed).nextLong());
         index = new GeneratedIndex(random);
         known = new KnownDifferences(index, this::sendSearch);
+    }
+
+    String getIndexName() {
+        return indexName;
+    }
+
+    GeneratedIndex getIndex() {
+        return index;
+    }
+
+    boolean hasManyDifferences() {
+        return differenceCount >= MAX_DIFFERENCE_COUNT;
     }
 
     /** Creates the index with its first documents, which Tidemark flushes if the searches start late enough. */
@@ -73,7 +91,7 @@ public final class GeneratedComparison {
         // After a difference in a write, most searches would differ too.
         if (documentCount > 0 && differenceCount == 0) {
             SearchGenerator searches = new SearchGenerator(index);
-            for (int i = 0; i < SEARCH_COUNT && differenceCount < MAX_DIFFERENCE_COUNT; i++) {
+            for (int i = 0; i < SEARCH_COUNT && !hasManyDifferences(); i++) {
                 comparePages(searches.createSearch());
             }
             new EndpointComparison(
@@ -226,8 +244,63 @@ public final class GeneratedComparison {
             if (!hits.path(0).has("sort")) {
                 return;
             }
+            if (page == 0) {
+                compareAllPages(search, documentCount);
+            }
             search.set("search_after", hits.get(hits.size() - 1).get("sort")).remove(List.of("from", "aggs"));
         }
+    }
+
+    /** Compares {@code search}, and requires that Tidemark answers alike when it is repeated. */
+    void compareRepeatedly(ObjectNode search) {
+        ComparedResponses first = sendSearch(search);
+        recordSearch(first);
+        for (int i = 0; i < REPEAT_COUNT; i++) {
+            RestResponse repeated = searchTidemark(search);
+            report.countRequest("repeated search");
+            new ComparedResponses(search, first.actualStatus(), first.actual(), repeated.status(), repeated.parseJson())
+                    .findDifference()
+                    .ifPresent(difference -> addDifference("when repeated: " + difference, "_search " + search));
+        }
+    }
+
+    /** Compares all hits of {@code search} in one response, and requires that Tidemark's pages by {@code search_after} add up to those. */
+    void compareAllPages(ObjectNode search, int maxHitCount) {
+        if (!search.has("sort")) {
+            return;
+        }
+        ObjectNode request = search.deepCopy()
+                .retain("query", "post_filter", "min_score", "sort")
+                .put("_source", false)
+                .put("size", maxHitCount);
+        ComparedResponses whole = sendSearch(request);
+        recordSearch(whole);
+        if (whole.actualStatus() == 200) {
+            requireEqualPages(request.deepCopy(), whole.actual().at("/hits/hits"));
+            // Ties by _doc let a sorted segment end early. OpenSearch has another order for them.
+            request.withArrayProperty("sort").set(request.get("sort").size() - 1, "_doc");
+            requireEqualPages(request, searchTidemark(request).parseJson().requiredAt("/hits/hits"));
+        }
+    }
+
+    private void requireEqualPages(ObjectNode request, JsonNode expectedHits) {
+        request.put("size", 1 + expectedHits.size() / PAGE_COUNT).put("track_total_hits", false);
+        ArrayNode hits = request.arrayNode();
+        JsonNode page;
+        do {
+            page = searchTidemark(request).parseJson().at("/hits/hits");
+            report.countRequest("page by search_after");
+            page.forEach(hit -> {
+                hits.add(hit);
+                request.set("search_after", hit.get("sort"));
+            });
+        } while (!page.isEmpty() && hits.size() <= expectedHits.size());
+        ResponseComparison.findDifference("all pages", expectedHits, hits)
+                .ifPresent(difference -> addDifference(difference, "_search " + request));
+    }
+
+    private RestResponse searchTidemark(ObjectNode search) {
+        return ServerPair.sendRequest(tidemark, "POST /" + indexName + SEARCH_ENDPOINT, search);
     }
 
     private void recordSearch(ComparedResponses responses) {
@@ -260,6 +333,7 @@ public final class GeneratedComparison {
             }
             ComparedResponses reduced = sendSearch(candidate);
             return reduced.hasSameStatuses(responses)
+                    && reduced.hasSameErrorType(responses)
                     && reduced.findDifference().isPresent();
         }));
     }
@@ -276,11 +350,8 @@ public final class GeneratedComparison {
     }
 
     private ComparedResponses sendSearch(ObjectNode search) {
-        ComparedResponses responses = sendRequests(
-                "POST",
-                "/_search?typed_keys=true&allow_partial_search_results=false",
-                ReferenceSearch.rewriteRequest(indexName, search),
-                search);
+        ComparedResponses responses =
+                sendRequests("POST", SEARCH_ENDPOINT, ReferenceSearch.rewriteRequest(indexName, search), search);
         ReferenceSearch.restoreResponse(search, responses.expected());
         return responses;
     }

@@ -43,6 +43,10 @@ record GeneratedField(String name, String sourceName, ObjectNode definition) {
         return !hasType("text") && definition.path("doc_values").asBoolean(true);
     }
 
+    boolean hasPositions() {
+        return hasType("text") && !definition.path("index_options").asString("").matches("docs|freqs");
+    }
+
     boolean isSearchable() {
         return isIndexed() || hasDocValues();
     }

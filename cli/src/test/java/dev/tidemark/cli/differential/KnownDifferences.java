@@ -21,6 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Recognizes the differences of generated searches that docs/compatibility.md explains. */
 record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedResponses> searcher) {
+    private static final int DEFAULT_SUGGESTION_COUNT = 5;
     private static final Pattern ROUNDED_DATE_ERROR =
             Pattern.compile("failed to parse date field \\[([^]]* [AP]M|\\d+-W\\d+-\\d)]");
 
@@ -58,15 +59,22 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                                             .noneMatch(bounds::has))) {
                 return Optional.of("range without bounds on an unsearchable field");
             }
-            if (responses.actual().path("error").toString().contains("which a fuzzy query needs")) {
+            if (findRefusedField(responses, "is not indexed, which a fuzzy query needs")
+                            .filter(field -> field.hasType("keyword") && !field.isIndexed() && field.hasDocValues())
+                            .isPresent()
+                    && responses.request().toString().matches("(?s).*(fuzz|~1).*")) {
                 return Optional.of("fuzzy query on doc values");
             }
-            if ((responses.actual().path("error").toString().contains("has no positions")
-                            || namesUnindexedText(responses))
-                    && index.getDefinition().toString().contains("synonym")) {
+            if (findRefusedField(responses, "has no positions")
+                    .filter(field -> !field.hasPositions())
+                    .or(() -> findRefusedField(responses, "is not indexed")
+                            .filter(field -> field.hasType("text") && !field.isIndexed()))
+                    .filter(field -> agreesWithoutSynonyms(responses.request(), field))
+                    .isPresent()) {
                 return Optional.of("phrase with synonyms on a field without positions");
             }
-            if (responses.actual().path("error").toString().contains("is requested for more than 256 buckets")) {
+            if (responses.actual().path("error").toString().contains("is requested for more than 256 buckets")
+                    && countTopHits(responses.expected().path("aggregations")) > 256) {
                 return Optional.of("top_hits in more than 256 buckets");
             }
             if (responses.expected().at("/hits/hits").isEmpty()
@@ -87,30 +95,63 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         return Optional.empty();
     }
 
-    /** OpenSearch checks that a field is indexed for a single token, but not for several at one position. */
-    private boolean namesUnindexedText(ComparedResponses responses) {
+    private Optional<GeneratedField> findRefusedField(ComparedResponses responses, String problem) {
         String reason = responses.actual().at("/error/reason").asString("");
-        return !index.listFields(field -> field.hasType("text")
-                        && !field.isIndexed()
-                        && reason.contains("[" + field.name() + "] is not indexed"))
-                .isEmpty();
+        return index.listFields(field -> reason.contains("[" + field.name() + "] " + problem)).stream()
+                .findFirst();
+    }
+
+    /**
+     * OpenSearch checks a field for a single token, but not for several at one position. Returns whether an analyzer of the
+     * search has synonyms, and both systems agree with the standard analyzer.
+     */
+    private boolean agreesWithoutSynonyms(ObjectNode search, GeneratedField field) {
+        return Stream.concat(search.findValuesAsString("analyzer").stream(), Stream.of(getSearchAnalyzerName(field)))
+                        .flatMap(this::streamComponentTypes)
+                        .anyMatch(type -> type.startsWith("synonym"))
+                && searcher.apply(EquivalentSearches.useStandardAnalyzer(search))
+                        .findDifference()
+                        .isEmpty();
+    }
+
+    /** Counts the {@code top_hits} of the buckets that have documents. */
+    private static long countTopHits(JsonNode result) {
+        return result.path("doc_count").asLong(1) == 0
+                ? 0
+                : result.propertyNames().stream()
+                                .filter(name -> name.startsWith("top_hits#"))
+                                .count()
+                        + result.valueStream()
+                                .mapToLong(KnownDifferences::countTopHits)
+                                .sum();
+    }
+
+    private static boolean differsOnlyInMaxScore(ComparedResponses responses) {
+        return areEqual(
+                responses.expected(),
+                Json.MAPPER.readTree(
+                        responses.actual().toString().replace("\"max_score\":\"Infinity\"", "\"max_score\":null")));
     }
 
     private Optional<String> explainRejection(ComparedResponses responses) {
         String error = responses.expected().path("error").toString();
-        if (ROUNDED_DATE_ERROR.matcher(error).find()) {
+        if (ROUNDED_DATE_ERROR.matcher(error).find()
+                && agreesWithEquivalent(responses, EquivalentSearches.replaceRoundedDates(responses.request()))) {
             return Optional.of("rounded date with a weekday or AM and PM");
         }
         if (error.contains("Can only use phrase queries")
-                && responses.request().toString().contains("cross_fields")) {
+                && agreesWithEquivalent(responses, EquivalentSearches.disableCrossFieldPhrases(responses.request()))) {
             return Optional.of("multi-word synonym in cross_fields without positions");
         }
         if (error.contains("without position data")
-                && (responses.request().toString().contains("phrase_prefix") || matchesAsWords(responses))) {
+                && (matchesAsWords(responses)
+                        || (responses.request().toString().contains("phrase_prefix")
+                                && matchesAsWords(searcher.apply(removeScores(responses.request())))))) {
             return Optional.of("phrase of one position on a field without positions");
         }
         if (error.contains("Cannot search on field")
-                && responses.request().findValues("fields").toString().contains("*")) {
+                && agreesWithEquivalent(
+                        responses, EquivalentSearches.expandFieldPatterns(responses.request(), index))) {
             return Optional.of("pattern that matches an unsearchable field");
         }
         return Optional.empty();
@@ -121,6 +162,7 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         String words = responses
                 .request()
                 .toString()
+                .replace("phrase_prefix\"", "bool_prefix\"")
                 .replace("\"match_phrase\"", "\"match\"")
                 .replace("\"phrase\"", "\"best_fields\"")
                 .replaceAll("\\\\\"(~\\d)?", "");
@@ -155,11 +197,7 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         if (agreesWithAllCompletions(responses.request())) {
             return Optional.of("prefix with more completions than max_expansions");
         }
-        if (!index.listFields(field -> field.hasType("text")
-                                && field.definition()
-                                        .path("index_options")
-                                        .asString("")
-                                        .matches("docs|freqs"))
+        if (!index.listFields(field -> field.hasType("text") && !field.hasPositions())
                         .isEmpty()
                 && agreesWithEquivalent(responses, EquivalentSearches.disableCrossFieldPhrases(responses.request()))) {
             return Optional.of("multi-word synonym in cross_fields without positions");
@@ -170,8 +208,11 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 && agreesWithoutKey(responses.request(), "zero_terms_query")) {
             return Optional.of("pattern that matches an unsearchable field");
         }
-        if (agreesWithAllSuggestions(responses.request())) {
+        if (agreesWithAllSuggestions(responses)) {
             return Optional.of("most frequent suggestions");
+        }
+        if (overflowsIntegerSum(responses.request()) && agreesWithoutKey(responses.request(), "mode")) {
+            return Optional.of("sort by a sum beyond the range of an integer");
         }
         if (differsOnlyInNegativeFractions(responses)) {
             return Optional.of("negative, fractional epoch_second");
@@ -193,7 +234,8 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                         == Duration.ofHours(1).toMillis()) {
             return Optional.of("fixed interval that starts at a repeated midnight");
         }
-        if (responses.actual().at("/hits/max_score").asString("").equals("Infinity")) {
+        if (responses.actual().at("/hits/max_score").asString("").equals("Infinity")
+                && differsOnlyInMaxScore(responses)) {
             return Optional.of("infinite score");
         }
         if ((repeatsFunctionScore(responses.request()) || expandsNGrams(responses.request()))
@@ -209,7 +251,7 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
             return Optional.of("min_score of a boosted function_score");
         }
         if (difference.startsWith(".aggregations.cardinality#")
-                && responses.request().has("min_score")) {
+                && agreesWithEquivalent(responses, EquivalentSearches.moveMinScoreIntoQuery(responses.request()))) {
             return Optional.of("cardinality under min_score");
         }
         if (differsOnlyInRoundedTies(responses)) {
@@ -221,10 +263,9 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                                 responses.expected(), searcher.apply(search).actual()))) {
             return Optional.of("search_after with a blended score that differs by rounding");
         }
-        for (GeneratedField field : index.listFields(field -> field.hasType("boolean") && !field.hasDocValues())) {
-            if (responses.request().findValue(field.name()) != null && hasEqualMatches(responses.request())) {
-                return Optional.of("score of both values of a boolean without doc values");
-            }
+        if (agreesWithEquivalent(
+                responses, EquivalentSearches.scoreBothBooleansAsConstant(responses.request(), index))) {
+            return Optional.of("score of both values of a boolean without doc values");
         }
         return Optional.empty();
     }
@@ -253,6 +294,23 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
         ComparedResponses isolated = isolatingSearcher.apply(responses.request());
         return isolated.findDifference().isEmpty()
                 || new KnownDifferences(index, isolatingSearcher).differsOnlyInRoundedTies(isolated);
+    }
+
+    /** Returns whether the sort values of a column with {@code mode: sum} differ, and OpenSearch's are the low 32 bits of Tidemark's. */
+    private boolean overflowsIntegerSum(ObjectNode search) {
+        return search.path("sort")
+                .valueStream()
+                .filter(column -> column.findPath("mode").asString("").equals("sum"))
+                .map(column -> searcher.apply(createObject(
+                        "sort", List.of(MappingGenerator.UNIQUE_FIELD, column), "size", 10_000, "_source", false)))
+                .anyMatch(all -> {
+                    JsonNode narrowed = all.actual().deepCopy();
+                    narrowed.findValues("sort").stream()
+                            .filter(values -> values.get(1).isLong())
+                            .forEach(values -> ((ArrayNode) values)
+                                    .set(1, (int) values.get(1).asLong()));
+                    return all.findDifference().isPresent() && areEqual(all.expected(), narrowed);
+                });
     }
 
     /** OpenSearch prints -9.75 seconds as -10.25: the floor, and the fraction above it. */
@@ -319,11 +377,20 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                 && searcher.apply(copy).findDifference().isEmpty();
     }
 
-    private boolean agreesWithAllSuggestions(ObjectNode search) {
-        ObjectNode copy = search.deepCopy();
-        ObjectNode options = copy.withObject("/suggest/spelling/term").put("size", 100);
-        return options.path("sort").asString("").equals("frequency")
-                && searcher.apply(copy).findDifference().isEmpty();
+    /** Returns whether Tidemark's suggestions are the first of those that OpenSearch gives without a limit. */
+    private boolean agreesWithAllSuggestions(ComparedResponses responses) {
+        ObjectNode copy = responses.request().deepCopy();
+        if (!copy.at("/suggest/spelling/term/sort").asString("").equals("frequency")) {
+            return false;
+        }
+        copy.withObject("/suggest/spelling/term").put("size", 100);
+        JsonNode expected = searcher.apply(copy).expected();
+        for (JsonNode options : expected.path("suggest").findValues("options")) {
+            while (options.size() > DEFAULT_SUGGESTION_COUNT) {
+                ((ArrayNode) options).remove(DEFAULT_SUGGESTION_COUNT);
+            }
+        }
+        return areEqual(expected, responses.actual());
     }
 
     private boolean agreesWithoutKey(ObjectNode search, String key) {
@@ -341,24 +408,32 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
 
     /** Returns whether {@code search} has a fuzzy {@code match} on a field whose search analyzer has an n-gram tokenizer or filter. */
     private boolean expandsNGrams(ObjectNode search) {
-        JsonNode analysis = index.getAnalysis().getAnalysis();
         return index.listFields(field -> search.findPath(field.name()).has("fuzziness")).stream()
-                .map(field -> analysis.path("analyzer")
-                        .path(field.definition()
-                                .path("search_analyzer")
-                                .asString(
-                                        analysis.path("analyzer").has("default_search")
-                                                ? "default_search"
-                                                : field.definition()
-                                                        .path("analyzer")
-                                                        .asString("default"))))
-                .flatMap(analyzer -> Stream.concat(
+                .map(this::getSearchAnalyzerName)
+                .flatMap(this::streamComponentTypes)
+                .anyMatch(type -> type.endsWith("ngram"));
+    }
+
+    private String getSearchAnalyzerName(GeneratedField field) {
+        return field.definition()
+                .path("search_analyzer")
+                .asString(
+                        index.getAnalysis().getAnalysis().path("analyzer").has("default_search")
+                                ? "default_search"
+                                : field.definition().path("analyzer").asString("default"));
+    }
+
+    /** Returns the types of the custom tokenizer and token filters of an analyzer. */
+    private Stream<String> streamComponentTypes(String analyzerName) {
+        JsonNode analysis = index.getAnalysis().getAnalysis();
+        JsonNode analyzer = analysis.path("analyzer").path(analyzerName);
+        return Stream.concat(
                         Stream.of(analysis.path("tokenizer")
                                 .path(analyzer.path("tokenizer").asString(""))),
                         analyzer.path("filter")
                                 .valueStream()
-                                .map(name -> analysis.path("filter").path(name.asString()))))
-                .anyMatch(component -> component.path("type").asString("").endsWith("ngram"));
+                                .map(name -> analysis.path("filter").path(name.asString())))
+                .map(component -> component.path("type").asString(""));
     }
 
     private static boolean hasBlendedScores(ObjectNode search) {
@@ -384,18 +459,20 @@ record KnownDifferences(GeneratedIndex index, Function<ObjectNode, ComparedRespo
                                 "track_scores",
                                 true,
                                 "size",
-                                2000))
+                                10_000))
                         .findDifference()
                         .isEmpty();
     }
 
     private boolean hasEqualMatches(ObjectNode search) {
         return search.has("query")
-                && searcher.apply(search.deepCopy()
-                                .set(
-                                        "query",
-                                        createObject("constant_score", createObject("filter", search.get("query")))))
-                        .findDifference()
-                        .isEmpty();
+                && searcher.apply(removeScores(search)).findDifference().isEmpty();
+    }
+
+    private static ObjectNode removeScores(ObjectNode search) {
+        return search.has("query")
+                ? search.deepCopy()
+                        .set("query", createObject("constant_score", createObject("filter", search.get("query"))))
+                : search;
     }
 }
