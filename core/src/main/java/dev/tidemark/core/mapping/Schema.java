@@ -218,11 +218,20 @@ public final class Schema {
 
     /** Returns the values of the mapped fields of a stored source; none if the document is stored unindexed. */
     public List<IndexableField> listFieldValues(String id, byte[] source) {
+        return listFieldValues(id, source, SourceParser.IGNORE_STRICT);
+    }
+
+    private List<IndexableField> listFieldValues(String id, byte[] source, Consumer<ApiException> onStrictViolation) {
         try {
-            return addFields(id, source, new ArrayList<>(), SourceParser.IGNORE_STRICT);
+            return addFields(id, source, new ArrayList<>(), onStrictViolation);
         } catch (ApiException _) {
             return List.of();
         }
+    }
+
+    /** Like {@link #listFieldValues}, for a source of which a filter may have left malformed values, such as half a geo point. */
+    public List<IndexableField> listFilteredValues(String id, byte[] source) {
+        return listFieldValues(id, source, SourceParser.IGNORE_MALFORMED);
     }
 
     /** Returns the analyzer for an {@code IndexWriter}. It is shared, so the caller does not close it. */

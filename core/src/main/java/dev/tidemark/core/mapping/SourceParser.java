@@ -27,6 +27,10 @@ final class SourceParser {
     private static final JsonMapper INDEXING_MAPPER = createMapper(false);
 
     static final Consumer<ApiException> IGNORE_STRICT = _ -> {};
+
+    /** Like {@link #IGNORE_STRICT}, and every field skips its malformed values. */
+    static final Consumer<ApiException> IGNORE_MALFORMED = _ -> {};
+
     static final Consumer<ApiException> ENFORCE_STRICT = violation -> {
         throw violation;
     };
@@ -235,7 +239,7 @@ final class SourceParser {
 
     private void handleMalformedValue(FieldMapping field, IllegalArgumentException failure) {
         budget.chargeSteps(field.getStepsPerMalformedValue());
-        if (!field.ignoresMalformed()) {
+        if (!field.ignoresMalformed() && !onStrictViolation.equals(IGNORE_MALFORMED)) {
             String problem = String.valueOf(failure.getMessage());
             throw createFieldError(field, problem.length() > 200 ? problem.substring(0, 200) + "..." : problem);
         }

@@ -178,6 +178,13 @@ final class HttpExchange {
         CompletableFuture<RestResponse> result;
         try {
             result = callHandler(admitted);
+            if (access == Access.READ) {
+                // A read can wait for writes that follow the revocation of its key.
+                result = result.thenApply(value -> {
+                    environment.accessControl().authorizeRequest(head, admitted.route());
+                    return value;
+                });
+            }
         } catch (RuntimeException | StackOverflowError e) {
             result = CompletableFuture.failedFuture(e);
         }

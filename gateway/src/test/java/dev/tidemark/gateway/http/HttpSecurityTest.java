@@ -47,6 +47,8 @@ class HttpSecurityTest {
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private SocketFactory sockets = SocketFactory.getDefault();
     private HttpServer server;
+    private final CompletableFuture<Void> waitingReadStarted = new CompletableFuture<>();
+    private final CompletableFuture<RestResponse> waitingReadResponse = new CompletableFuture<>();
 
     @AfterEach
     void closeServer() {
@@ -150,6 +152,23 @@ class HttpSecurityTest {
     }
 
     @Test
+    void withholdsTheResponseOfAReadWhoseKeyIsRevokedWhileItWaits() throws IOException {
+        startSecureServer();
+        try (RawConnection connection = openConnection()) {
+            connection.sendText(
+                    RawConnection.formatHead("POST /_read", 0, "Authorization: Bearer read-key", "X-Wait: true"));
+            await().atMost(Duration.ofSeconds(30)).until(waitingReadStarted::isDone);
+            Files.writeString(directory.resolve("api-keys.txt"), ApiKeys.formatLine("new", Access.READ, "new-key"));
+            await().atMost(Duration.ofSeconds(30))
+                    .until(() -> execute("POST /_read", "Authorization: Bearer read-key")
+                                    .status()
+                            == 401);
+            waitingReadResponse.complete(RestResponse.ofAcknowledgement());
+            assertThat(connection.readResponse().status()).isEqualTo(401);
+        }
+    }
+
+    @Test
     void closesConnectionsThatNeverCompleteTheirFirstHeader() throws IOException {
         settings.put("http.transfer_timeout", "2s");
         startSecureServer();
@@ -233,7 +252,9 @@ class HttpSecurityTest {
     }
 
     private void startServer() {
-        Route.Handler handler = _ -> CompletableFuture.completedFuture(RestResponse.ofAcknowledgement());
+        Route.Handler handler = request -> request.findHeader("X-Wait") != null && waitingReadStarted.complete(null)
+                ? waitingReadResponse
+                : CompletableFuture.completedFuture(RestResponse.ofAcknowledgement());
         List<Route> routes = Arrays.stream(Access.values())
                 .map(level -> Route.of("GET|POST /_" + level, level, Set.of(), handler)
                         .withBody())

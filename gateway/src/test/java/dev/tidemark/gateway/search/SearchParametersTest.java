@@ -106,4 +106,17 @@ class SearchParametersTest {
             }
         }
     }
+
+    @Test
+    void highlightsADocumentWhosePointTheMappingPartlyExcludes() throws IOException {
+        try (SmallIndex listings =
+                new SmallIndex("""
+                {'mappings': {'_source': {'excludes': ['location.*']},
+                  'properties': {'location': {'type': 'geo_point'}, 'title': {'type': 'text'}}}}""", List.of("{'location': {'lat': 1, 'lon': 2}, 'title': 'wool'}"))) {
+            assertThat(listings.executeSearch(
+                                    "{'query': {'match': {'title': 'wool'}}, 'highlight': {'fields': {'title': {}}}}")
+                            .at("/hits/hits/0/highlight/title"))
+                    .hasToString("[\"<em>wool</em>\"]");
+        }
+    }
 }

@@ -90,11 +90,14 @@ public final class HitDetails {
             Runnable deadlineCheck) {
         byte[] source = BytesRef.deepCopyOf(content.source()).bytes;
         docValueFields.writeFields(
-                content.id(), docValueFields.needsSource() ? groupValues(content.id(), source) : Map.of(), generator);
+                content.id(),
+                docValueFields.needsSource() ? groupValues(schema.listFieldValues(content.id(), source)) : Map.of(),
+                generator);
         if (highlightedFields.isEmpty()) {
             return;
         }
-        Map<String, List<IndexableField>> valuesByField = groupValues(content.id(), mappingFilter.apply(source));
+        Map<String, List<IndexableField>> valuesByField =
+                groupValues(schema.listFilteredValues(content.id(), mappingFilter.apply(source)));
         if (sharedQuery == null) {
             sharedQuery = new FragmentBuilder.SharedQuery(HighlightQueries.extractTextQueries(queryCompiler.get()));
         }
@@ -123,7 +126,7 @@ public final class HitDetails {
         }
     }
 
-    private Map<String, List<IndexableField>> groupValues(String id, byte[] source) {
-        return schema.listFieldValues(id, source).stream().collect(Collectors.groupingBy(IndexableField::name));
+    private static Map<String, List<IndexableField>> groupValues(List<IndexableField> values) {
+        return values.stream().collect(Collectors.groupingBy(IndexableField::name));
     }
 }
