@@ -16,7 +16,8 @@ no client identity is needed. A fenced sender that is still alive repeats the ch
 later changes wait up to 1 s.
 
 The catalog's Raft entry holds a receipt, so any leader answers a repetition with the original catalog. A change gets 409 if
-its index or rebuild was created after it reached the gateway, and is no longer sent once its client has disconnected.
+its index or rebuild was created after it reached the gateway, and is no longer sent once its client has disconnected. `PUT _mapping` at first noted that
+time only after it had read the catalog; a tester of this fix showed that with `rebuild_put_mapping_gaps`.
 
 **Tests:** `CatalogChangeResendTest`; the scripts `partition_late_index_delete_loses_writes` and
 `recheck_late_catalog_change`. Their faults now mostly delay the request for the timestamp, so only the unit test delays the

@@ -13,8 +13,9 @@ rollback. A replica now indexes the mapped fields of such a document. It still r
 **Tests:** `RebuildTest.acceptsANewFieldOfAStrictMappingOnceARegionServesIt`, `BufferSegmentTest`; the script
 `rebuild_put_mapping`.
 
-**Cost:** The first version was wrong beside replicas of 0.2.0 (bug 133). After a rollback to the old generation, such a
-document fails the next rebuild, which names it, unless that maps the field. A value that only a widened type can hold still waits for the last region, which could not index it.
+**Cost:** The first version was wrong beside replicas of 0.2.0 (bug 133). It also let a rollback return to a generation that rejects
+saved documents (script `rebuild_put_mapping_gaps`). Now the generation before a rebuild is exempt only if that rebuild just adds
+fields, and its rollback then gets 409. A value that only a widened type can hold still waits for the last region, which could not index it.
 
 **Rejected or tried in vain:** Acknowledging only after every region has switched: one outage would block all mapping
 changes.

@@ -44,6 +44,21 @@ public final class MappingChanges {
         return mappings;
     }
 
+    /** Returns whether {@code previous} has {@code dynamic: strict}, and {@code next} differs from it only as {@link #addMappings} allows. */
+    public static boolean extendsStrictMappings(Layout previous, Layout next) {
+        if (!previous.settingsJson().equals(next.settingsJson())
+                || previous.mappingsJson().equals(next.mappingsJson())
+                || !Layouts.renderMappings(previous).findValues("dynamic").contains(Json.MAPPER.stringNode("strict"))) {
+            return false;
+        }
+        try {
+            return addMappings(previous, Layouts.renderMappings(next), Integer.MAX_VALUE)
+                    .equals(Layouts.renderMappings(next));
+        } catch (ApiException _) {
+            return false;
+        }
+    }
+
     private static void mergeDefinition(String path, ObjectNode existing, ObjectNode added) {
         List<String> changeableKeys = List.of("properties", "fields", "dynamic");
         ObjectNode before = Json.MAPPER

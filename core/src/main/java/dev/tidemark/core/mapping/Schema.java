@@ -38,6 +38,9 @@ public final class Schema {
     /** More work than a write gets within its default timeout. It ends a rebuild that would never finish. */
     private static final long MAX_SAVED_STEP_COUNT = 100 * AnalysisBudget.MAX_STEP_COUNT;
 
+    /** Only backtracking takes a short document that far, and a rebuild under such a pattern should fail within seconds. */
+    private static final long SAVED_STEPS_PER_BYTE = 250_000;
+
     /** Flow control absorbs an error of this factor in the cost, so that parsing a source again is not worthwhile. */
     private static final double MAX_IGNORED_WEIGHT = 2;
 
@@ -151,7 +154,8 @@ public final class Schema {
                 id,
                 source,
                 indexingVersion == 1 ? VERSION_1_MAX_TOKEN_COUNT : TokenCounter.MAX_TOKEN_COUNT,
-                MAX_SAVED_STEP_COUNT,
+                Math.min(
+                        MAX_SAVED_STEP_COUNT, 2 * AnalysisBudget.MAX_STEP_COUNT + SAVED_STEPS_PER_BYTE * source.length),
                 getExemptCharacterCount());
     }
 

@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.Rebuild;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.mapping.MappingChanges;
 import dev.tidemark.home.config.HomeSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -167,6 +168,12 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                         index,
                         "has no generation before " + rebuild.generation()
                                 + " to return to; rebuild it to the earlier layout"));
+        if (isStrictWaived(index, previous)) {
+            throw createConflict(
+                    index,
+                    "may have documents with fields that [dynamic: strict] forbids in the generation before "
+                            + rebuild.generation() + "; rebuild it to the earlier layout");
+        }
         int publicNumber = rebuild.generation() + 1;
         List<Generation> generations = new ArrayList<>(index.generations());
         generations.remove(previous);
@@ -331,6 +338,25 @@ public record CatalogEditor(Catalog catalog, long seqNo, Map<String, Integer> re
                 .filter(entry -> entry.getValue() != index.getTargetGeneration().number())
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /**
+     * Returns whether writes may violate {@code dynamic: strict} of {@code generation}, so that a region that has yet to switch does not
+     * make new fields unwritable. No rollback may return to such a generation, so only a pure addition of fields gives up its rollback.
+     */
+    public static boolean isStrictWaived(IndexMetadata index, Generation generation) {
+        if (generation.publicNumber() >= index.getNewestActiveGeneration().publicNumber()
+                || index.isRollbackGeneration(generation.number())) {
+            return false;
+        }
+        Rebuild rebuild = index.rebuild();
+        if (rebuild == null || rebuild.fallback() == null) {
+            // A rebuild of release 0.1.0 names no fallback, and can be rolled back nevertheless.
+            return rebuild == null || rebuild.state() != Rebuild.State.STARTED || rebuild.rollbackSeqNo() > 0;
+        }
+        return rebuild.fallback().generationNumber() != generation.number()
+                || MappingChanges.extendsStrictMappings(
+                        generation.layout(), index.getTargetGeneration().layout());
     }
 
     /** Returns the regions that wait for an operator before they switch to the target generation. */

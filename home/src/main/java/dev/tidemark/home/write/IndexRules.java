@@ -7,6 +7,7 @@ import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.mapping.DeletedIdPolicy;
 import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.store.DocumentState;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -33,7 +34,8 @@ final class IndexRules {
         deletedIdPolicy = DeletedIdPolicy.of(index.getNewestActiveGeneration().layout());
         rules = index.generations().stream()
                 .map(generation -> new SchemaRule(
-                        Schema.of(generation.layout()), !(relaxesStrict && isSuperseded(index, generation))))
+                        Schema.of(generation.layout()),
+                        !(relaxesStrict && CatalogEditor.isStrictWaived(index, generation))))
                 .distinct()
                 .toList();
         newestGenerationSeqNo = index.generations().stream()
@@ -42,12 +44,6 @@ final class IndexRules {
                 .orElseThrow();
         maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
         maxNestingDepth = settings.get(CoreSettings.MAX_NESTING_DEPTH);
-    }
-
-    /** A region that has yet to switch must not make the fields of a generation unwritable that another region serves. */
-    private static boolean isSuperseded(IndexMetadata index, Generation generation) {
-        return generation.publicNumber() < index.getNewestActiveGeneration().publicNumber()
-                && !index.isRollbackGeneration(generation.number());
     }
 
     long getIndexId() {

@@ -296,6 +296,7 @@ class RebuildTest {
         assertThat(home.write(write, Writes.createIndexWrite("b", "{'other':1}")))
                 .extracting(WriteResult::getHttpStatus)
                 .containsExactly(201, 400);
+        assertFailure(new RollBackRebuildRequest(INDEX_NAME), 409);
     }
 
     @Test
