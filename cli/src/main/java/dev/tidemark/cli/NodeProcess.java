@@ -4,6 +4,7 @@ import dev.tidemark.core.config.ClusterConfig;
 import dev.tidemark.core.config.NodeSpec;
 import dev.tidemark.core.config.RecoveryOverride;
 import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.runtime.HeapPressure;
 import dev.tidemark.core.runtime.WitnessDirectory;
 import dev.tidemark.tools.setup.KnownSettings;
 import dev.tidemark.transport.tls.SecurityDirectory;
@@ -46,6 +47,7 @@ public final class NodeProcess {
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
         Thread.setDefaultUncaughtExceptionHandler(NodeProcess::haltProcess);
+        HeapPressure.PROCESS.startMonitoring();
         List<Node> nodes = new ArrayList<>();
         for (Map.Entry<String, Path> entry : directoriesByNode.entrySet()) {
             NodeSpec spec = config.topology()

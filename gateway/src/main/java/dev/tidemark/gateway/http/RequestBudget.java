@@ -1,6 +1,7 @@
 package dev.tidemark.gateway.http;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.runtime.HeapPressure;
 import dev.tidemark.gateway.config.GatewaySettings;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,6 +49,9 @@ final class RequestBudget {
             throw requestBytes > limit
                     ? new ApiException(413, "content_too_long_exception", reason)
                     : ApiException.rejected(reason);
+        }
+        if (requestBytes > SMALL_REQUEST_BYTES) {
+            HeapPressure.PROCESS.checkFreeHeap();
         }
     }
 

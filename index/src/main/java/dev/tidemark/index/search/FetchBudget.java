@@ -1,6 +1,7 @@
 package dev.tidemark.index.search;
 
 import dev.tidemark.core.ApiException;
+import dev.tidemark.core.runtime.HeapPressure;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,7 @@ final class FetchBudget implements AutoCloseable {
 
     /** Blocks for at most the time that a repetition of the attempt would cost. */
     private void acquirePermit() {
+        HeapPressure.PROCESS.checkFreeHeap();
         permit = permit == null ? permits.requestPermit() : permit;
         if (!permit.isDone()) {
             long waitNanos = Math.min(System.nanoTime() - attemptStartNanos, MAX_BLOCKING_NANOS);
