@@ -396,3 +396,28 @@ in the product. It wrote only the audit's bursts and periodic rollback of a regi
 | The models | As strict. No configuration is removed. `UNMERGED_MOVE` is a new expected violation, which the fault model states. |
 | `ConnectionPool` | As strict: a request still fails at its deadline, and a late response is discarded. Only its connection closes later. |
 | `bench`, `DiskFaultIT`, `LogRestartTest`, the WAN emulator | Renames only, apart from a progress line that now counts timeouts. |
+
+## Second reading of the changes from `67681933` to `d8a3a6db`
+
+2027-01-08. The reader, a model, wrote none of these changes. It read the changed and deleted lines of the tests, expected failures, checkers, simulation
+and models, and those of the reproduction scripts since `29a18394`. It also compared the scripts added since then with the testers' originals. It ran nothing.
+
+| change | verdict |
+| --- | --- |
+| `ReadPointSimulationTest`, `RelayReplacementTest`, `RelayRegionLinkTest` and `RestartAfterCutoverTest` wait up to 31 s longer | **Less strict in availability only, and justified:** that wait is the accepted cost of the expiring witness. It is added only where a relay lacks both a peer and a usable witness. Seeds and safety assertions are the same. The unchanged `stopsReadsWhenCutOffWithOneRelayDownAndOneRestarted` **lost its force**: its 3 s now lie inside the wait, so it should observe 34 s. |
+| `NodeFailureIT` starts the cut-off region's relays first | **Less strict, for the same reason.** Two such relays now resume only within 30 s. |
+| `read_point RESTARTS=3 ONE_GATEWAY` is a new expected violation | **An open bug, not a limit by design.** It removes no rule and keeps the old assumptions. The search with four restarts holds under the new assumption `MERGED_LOSSES`. No configuration that held is removed. |
+| `read_point`: `UNMERGED_MOVE` holds, with two explicit machines | Stricter, and it is violated without the expiry or the wait. Only relay 0 moves, and it restarts first, so a peer's fault before the first move is searched only with four restarts. |
+| `log_restart` | Stricter. Progress goes unchecked only where a majority of disks is lost, which no older configuration allows. |
+| `upgrade_load_in_mixed_cluster.py` accepts a `load` that refuses a mixed cluster | **Less strict; not yet replaced by one as strict.** The refusal is right, since the alternative can overwrite later writes. But the script now passes if no `load` works during an upgrade. It should demand that the `load` of 0.2.0 saves both rows. |
+| `upgrade_strict_field_unindexes_document.py` accepts a 400 for the new field | **Less strict in availability only, and justified:** 0.2.0 refuses that write too. An accepted write is checked as before, and the control still demands 200. |
+| `search_cache_drops_best_phrase_hits.py` | **Less strict than the tester's script,** which also compares a count under `min_score` before and after the flush. That check should be added. |
+| `PinnedViewsTest.boundsTheNumberAndTheHeapOfPoints` | **Less strict, and justified:** it demanded that growth closes every point, which was the bug. If the copy to disk fails, the oldest point now stays, even above the heap limit. |
+| `AnalysisLimitsTest`, `LuceneWriterTest` | **A higher limit, and justified.** A replica of indexing version 1 must index a saved document, so its ceiling is 16,000,000 tokens. Home must still refuse more than 2,000,000. |
+| `KnownDifferences` | Stricter: the old rules now confirm their causes, including the three that the last reading criticized. **One new rule is justified:** it demands that OpenSearch's integer sums are the low 32 bits of Tidemark's, and agreement without `mode`. |
+| `history_known15_slow_second_copy.py` gains `--low-min-rate` | As strict without the option, and then it still fails. A pass with the option does not close the bug. |
+| `OrderChecker`; the simulation's `DiskFaults` | The first is as strict: it demands exactly the catalog without indexes that shard streams now carry. The second is stricter: a relay returns to an earlier machine even without a merge. |
+| `BackupIT` | Stricter. Its `load` exits with 1 for one added row that the restored home rewrote, and the counts and the old documents are checked. |
+| `TopHitsTest` | As strict. The Berlin row had asserted a wrong bucket; `requests.txt` now compares that interval and zone with OpenSearch. A new row keeps the bucket in two parts. |
+| `CandidateSelectorTest`, `FetchBudgetTest`, `RatisConfigurationTest`, `WireSchemaTest`, `ShardHealthTest`, `TopologyGossipTest`, the other fixtures | As strict. They follow new parameters and types. |
+| `ElasticdumpCopy`, `GeneratedComparison`, `OpenSearchDifferentialIT`, `GatewayRoleTest`, `SearchFixture`, `PackageIT`, `StoredClusterIT`, the expected failures of `RestSpecIT`, `logfaults_file_error_campaign.py` | Stricter. `StoredClusterIT` deletes witnesses only before its first start. |
