@@ -10,7 +10,8 @@ rejection for each row.
 **Fix.** A gateway refuses such a write while its leader is of 0.2.0. A transmission is bound to that leader's epoch, so a change
 of leader cannot bypass the check. `load` ends at the first such refusal, and names the cause.
 
-**Tests.** The script `upgrade_load_in_mixed_cluster`, which was changed to accept that refusal. No unit test.
+**Tests.** The script `upgrade_load_in_mixed_cluster`, which was changed to accept that refusal. Also
+`GatewayRoleTest.refusesIfMaxSeqNoWhileTheLeaderWouldIgnoreIt`.
 
 **Cost.** During the upgrade, use the `load` of 0.2.0.
 

@@ -22,7 +22,7 @@ def reproduce() -> list[str]:
         url = cluster.get_url("us-west")
         create_index(url, "listings", {"price": {"type": "long"}})
         input_path, log_path = cluster.directory / "listings.json", cluster.directory / "elasticdump.log"
-        rows = ({"_id": str(number), "_source": {"price": number}} for number in range(DOCUMENT_COUNT))
+        rows = ({"_id": str(number), "_version": 1, "_source": {"price": number}} for number in range(DOCUMENT_COUNT))
         input_path.write_text("".join(json.dumps(row) + "\n" for row in rows))
         command = next(
             line for line in read_migration_commands("Copy the documents").splitlines() if "elasticdump" in line

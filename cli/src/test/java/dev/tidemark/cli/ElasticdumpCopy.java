@@ -39,7 +39,8 @@ final class ElasticdumpCopy {
         openSearch.target().execute(RestRequest.create("PUT", "/literals")).requireJson();
         openSearch
                 .target()
-                .execute(RestRequest.create("PUT", "/literals/_doc/1?refresh=true", source))
+                .execute(RestRequest.create(
+                        "PUT", "/literals/_doc/1?refresh=true&version=10&version_type=external", source))
                 .requireJson();
         copyIndex(openSearch, "literals", tidemark, "literals", 0);
         assertThat(listDocuments(tidemark, "literals"))
@@ -52,7 +53,7 @@ final class ElasticdumpCopy {
                 .requireJson();
         assertThatThrownBy(() -> copyDocuments(openSearch, "literals", tidemark, "literals", 0))
                 .isInstanceOf(AssertionError.class)
-                .hasMessageContaining("document_deleted_exception");
+                .hasMessageContaining("current version [11] is higher");
     }
 
     private static void copyIndex(
