@@ -123,9 +123,9 @@ compared scores only without deletes. It now pages every sort to the end, and `L
 flushes, updates, deletes and a merge. Giving OpenSearch the same history would have made scores incomparable, so it gets a new
 index of the live documents at each stage.
 
-Ten rules had excused a difference from an error text or a field name alone. Each now confirms its cause, mostly by requiring
+Eleven rules had excused a difference from an error text or a field name alone. Each now confirms its cause, mostly by requiring
 that OpenSearch gives Tidemark's response to an equivalent search. The rules for an infinite score, `cardinality` under
-`min_score`, fuzzy queries on doc values, `cross_fields` phrases and `sort: frequency` were not triggered in these runs.
+`min_score`, fuzzy queries on doc values, phrases without positions and `sort: frequency` were not triggered in these runs.
 
 | seed | lifecycle indexes | unexplained |
 | --- | --- | --- |

@@ -23,19 +23,25 @@ def reproduce() -> list[str]:
         index = Index(cluster.get_url(), "listings", properties, {"analysis": analysis})
         index.write_documents((number, {"title": "red shoes with white laces in a box"}) for number in range(14000))
         index.write_documents((document_id, {"title": "red shoes"}) for document_id in EXPECTED_IDS)
+        query = {"match_phrase": {"title": "red shoes"}}
+        min_score = index.run_search({"query": query})["hits"]["max_score"] * 0.99
+        scored_query = {"function_score": {"query": query, "min_score": min_score}}
+        initial_count = index.count_documents(scored_query)
         index.wait_for_flush()
+        violations = []
         for attempt in range(30):
             # A distinct timeout bypasses the response cache.
-            result = index.run_search(
-                {"query": {"match_phrase": {"title": "red shoes"}}, "timeout": f"{20000 + attempt}ms"}
-            )
+            result = index.run_search({"query": query, "timeout": f"{20000 + attempt}ms"})
             ids = [hit["_id"] for hit in result["hits"]["hits"]]
             summary = f"search {attempt} at watermark {result['_replication']['watermark']}: {ids}"
             print(summary)
             if ids != EXPECTED_IDS:
-                return [f"{summary}, expected {EXPECTED_IDS}"]
+                violations.append(f"{summary}, expected {EXPECTED_IDS}")
+                break
             time.sleep(0.1)
-        return []
+        if (count := index.count_documents(scored_query)) != initial_count:
+            violations.append(f"the count under min_score changed from {initial_count} to {count}")
+        return violations
 
 
 run_reproduction(reproduce)

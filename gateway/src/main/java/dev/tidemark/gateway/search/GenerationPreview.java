@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RoundLimits;
@@ -12,14 +13,29 @@ import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Directs one read to the generation with {@code publicNumber}, which its region has built or retained. */
 record GenerationPreview(String indexName, String region, int publicNumber) {
     static final String PARAMETER = "generation";
 
-    ReadSession wrapSession(ReadSession session) {
-        return new PreviewSession(session, activateGeneration(session.getCatalog()), region);
+    /** {@code adminCheck} gets the name of a feature that needs the role {@code admin}, and may throw. */
+    ReadSession wrapSession(ReadSession session, Consumer<String> adminCheck) {
+        ReadSession preview = new PreviewSession(session, activateGeneration(session.getCatalog()), region);
+        Schema served = getSchema(session);
+        Schema previewed = getSchema(preview);
+        if (!previewed.getSourceExcludes().containsAll(served.getSourceExcludes())
+                || !(served.getSourceIncludes().isEmpty()
+                        || served.getSourceIncludes().equals(previewed.getSourceIncludes()))) {
+            adminCheck.accept("a [generation] that may return fields which the active mapping's [_source] omits");
+        }
+        return preview;
+    }
+
+    private Schema getSchema(ReadSession session) {
+        return Schema.of(session.getActiveGeneration(session.getCatalog().getIndex(indexName))
+                .layout());
     }
 
     ResponseWriter wrapWriter(ResponseWriter writer) {

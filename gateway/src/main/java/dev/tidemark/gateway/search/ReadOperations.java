@@ -383,8 +383,9 @@ public final class ReadOperations {
                 RestRequest.parseValue(GenerationPreview.PARAMETER, generation, Integer::valueOf));
         return new Read(
                 read.indexName(),
-                (task, session) ->
-                        read.attempt().apply(task, preview.wrapSession(session)).thenApply(preview::wrapWriter));
+                (task, session) -> read.attempt()
+                        .apply(task, preview.wrapSession(session, task::requireAdminRole))
+                        .thenApply(preview::wrapWriter));
     }
 
     private Read createSearchRead(Search search) {

@@ -67,9 +67,14 @@ final class ReadTask {
 
     /** Throws status 403 if {@code filter} returns fields that the mapping hides from the request's role. */
     void checkSourceAccess(SourceFilter filter) {
-        if (filter.ignoresMapping() && roleSupplier.get() != Access.ADMIN) {
-            throw new ApiException(
-                    403, "security_exception", "[_source.ignore_mapping] needs an API key with the role [admin]");
+        if (filter.ignoresMapping()) {
+            requireAdminRole("[_source.ignore_mapping]");
+        }
+    }
+
+    void requireAdminRole(String feature) {
+        if (roleSupplier.get() != Access.ADMIN) {
+            throw new ApiException(403, "security_exception", feature + " needs an API key with the role [admin]");
         }
     }
 

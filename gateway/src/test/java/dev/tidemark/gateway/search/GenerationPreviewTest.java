@@ -1,0 +1,57 @@
+package dev.tidemark.gateway.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Generation;
+import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
+import dev.tidemark.core.config.Settings;
+import dev.tidemark.core.config.Topology;
+import dev.tidemark.core.mapping.Layouts;
+import dev.tidemark.gateway.read.ReadSession;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GenerationPreviewTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'excludes': ['a']} | {}                       | true
+            {'includes': ['a']} | {}                       | true
+            {'includes': ['a']} | {'includes': ['a', 'b']} | true
+            {'excludes': ['a']} | {'excludes': ['a', 'b']} | false
+            {}                  | {'includes': ['a']}      | false
+            """)
+    void needsAnAdminIfItHidesLessThanTheActiveGeneration(
+            String activeFilter, String previewedFilter, boolean needsAdmin) {
+        Generation active = createGeneration(1, activeFilter);
+        IndexMetadata index = new IndexMetadata(
+                1, "items", List.of(active, createGeneration(2, previewedFilter)), Map.of("eu", 1), null);
+        Catalog catalog =
+                new Catalog(1, History.EMPTY, new Topology("eu", List.of()), List.of(index), Settings.DEFAULTS);
+        ReadSession session = (ReadSession) Proxy.newProxyInstance(
+                ReadSession.class.getClassLoader(),
+                new Class<?>[] {ReadSession.class},
+                (_, method, _) -> method.getName().equals("getCatalog") ? catalog : active);
+        List<String> checkedFeatures = new ArrayList<>();
+        new GenerationPreview("items", "eu", 2).wrapSession(session, checkedFeatures::add);
+        assertThat(checkedFeatures).hasSize(needsAdmin ? 1 : 0);
+    }
+
+    private static Generation createGeneration(int number, String sourceFilter) {
+        Layout layout = Layouts.parseLayout(
+                SearchFixture.parseJson("{'mappings': {'_source': " + sourceFilter + "}}"), null, Settings.DEFAULTS);
+        return new Generation(
+                number,
+                1,
+                layout,
+                Generation.Source.HOME,
+                Map.of("eu", Collections.nCopies(layout.shardCount(), List.of("eu-1"))));
+    }
+}
