@@ -15,3 +15,6 @@ waits for each index separately, so only the items of the affected index get 504
 **Cost.** One more exchange and one round to the index nodes for each such request; not measured.
 
 **Rejected.** The relay's status would need no round, but it is up to a second old, and does not show whether this gateway reaches the shard.
+
+**A regression of the first version.** That lookup queued with the searches. An independent model tester measured 0.8 to 4.8 s for `refresh=true` under a search overload, against 0.2 s on 0.2.0. A node now
+answers it without the queue (`ReadFailuresTest`).

@@ -167,9 +167,11 @@ class ReadFailuresTest {
         CompletableFuture<ReadResponse> queued = fixture.startSearch(WEIGHTED_SEARCH);
 
         assertError("{}", 429, "search.queue_size");
+        boolean answersProbe = fixture.probeShards(null).join();
         queued.cancel(false);
         release.complete(null);
 
+        assertThat(answersProbe).isTrue();
         assertThat(running.join().status()).isEqualTo(200);
         await().until(() -> fixture.openViewCount.get() == 0);
         // A search uses the searcher to list the segments, and once more to execute.

@@ -216,6 +216,11 @@ public final class ShardSearchService implements AutoCloseable {
     private CompletableFuture<FoundDocuments> handleGet(ShardGetRequest request) {
         List<ShardId> shards =
                 request.lookups().stream().map(ShardGetRequest.ShardIds::shard).toList();
+        if (request.lookups().stream().allMatch(lookup -> lookup.ids().isEmpty())) {
+            // A refresh only asks whether the shards hold the tick, and must not wait behind searches.
+            acquireViews(shards, request.watermark()).forEach(ShardView::close);
+            return CompletableFuture.completedFuture(new FoundDocuments(List.of()));
+        }
         SearchDeadline deadline = new SearchDeadline(context.loop(), limits.timeout());
         return submitRead(false, request.watermark(), shards, deadline, (views, budget) -> {
             List<Put> documents = new ArrayList<>();
@@ -240,13 +245,7 @@ public final class ShardSearchService implements AutoCloseable {
         });
     }
 
-    /** Acquires the views before queueing: the replicas release a tick soon after the read point has passed it. */
-    private <R> CompletableFuture<R> submitRead(
-            boolean laterRound,
-            long watermark,
-            List<ShardId> shards,
-            SearchDeadline deadline,
-            BiFunction<List<ShardView>, FetchBudget, R> read) {
+    private List<ShardView> acquireViews(List<ShardId> shards, long watermark) {
         List<ShardView> views = new ArrayList<>(shards.size());
         try {
             for (ShardId shard : shards) {
@@ -259,6 +258,22 @@ public final class ShardSearchService implements AutoCloseable {
             }
         } catch (ApiException e) {
             views.forEach(ShardView::close);
+            throw e;
+        }
+        return views;
+    }
+
+    /** Acquires the views before queueing: the replicas release a tick soon after the read point has passed it. */
+    private <R> CompletableFuture<R> submitRead(
+            boolean laterRound,
+            long watermark,
+            List<ShardId> shards,
+            SearchDeadline deadline,
+            BiFunction<List<ShardView>, FetchBudget, R> read) {
+        List<ShardView> views;
+        try {
+            views = acquireViews(shards, watermark);
+        } catch (ApiException e) {
             return CompletableFuture.failedFuture(e);
         }
         FetchBudget budget = new FetchBudget(limits, largeFetchPermits);
