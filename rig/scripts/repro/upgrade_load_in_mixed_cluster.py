@@ -4,8 +4,10 @@ TIDEMARK_PREVIOUS_HOME names a built 0.2.0. One follower is upgraded. With --con
 A `load` that ends at once and names the unfinished upgrade passes.
 """
 
+import subprocess
+
 from harness import CLI, IS_CONTROL, run_cli, run_reproduction
-from operator_support import describe_result
+from operator_support import describe_result, read_sources
 from upgrade_support import Deployment, get_previous_home, require_status
 
 
@@ -34,6 +36,13 @@ def reproduce() -> list[str]:
             result = run_cli("load", "--url", deployment.get_url(node), "--index", "listings", input_file, check=False)
             if result.returncode != 0 and (IS_CONTROL or "finish the upgrade" not in result.stderr):
                 violations.append(f"load through {node} (upgraded: {node == upgraded_node}): {describe_result(result)}")
+            if result.returncode != 0:
+                url, index = deployment.get_url(node), f"loaded-{node}"
+                command = [get_previous_home() / "bin/tidemark", "load", "--url", url, "--index", index, input_file]
+                result = subprocess.run(command, capture_output=True, text=True)
+                expected = {"a": {"id": "a", "status": "available"}, "b": {"id": "b", "status": "sold"}}
+                if result.returncode != 0 or read_sources(url, index) != expected:
+                    violations.append(f"the load of 0.2.0 through {node}: {describe_result(result)}")
         return violations
 
 

@@ -53,7 +53,7 @@ final class CsvRowReader implements RowReader {
                 continue;
             }
             for (String cell : cells) {
-                if (cell.matches("[-+]?\\d[\\d.,/:\\s-]*")) {
+                if (DelimitedSample.isNumberOrDate(cell)) {
                     throw new IOException("line " + lineNumber + ": expected a header, but the cell [" + cell
                             + "] is a number or a date; name the columns with --columns");
                 }

@@ -27,8 +27,9 @@ record DelimitedSample(String delimiter, SortedMap<Long, List<String>> recordsBy
         if (tables.isEmpty()) {
             return splitRecords(prefix, findUnusedDelimiter(prefix));
         }
-        List<DelimitedSample> candidates =
-                tables.stream().filter(sample -> !sample.hasMostlyTitles()).toList();
+        List<DelimitedSample> candidates = tables.stream()
+                .filter(sample -> !sample.hasMostlyTitles() && !sample.hasOnlyTextBelowOneTitle())
+                .toList();
         return candidates.stream()
                 .filter(sample -> candidates.stream()
                         .allMatch(other -> other.delimiter.equals(sample.delimiter) || sample.outranks(other)))
@@ -47,6 +48,24 @@ record DelimitedSample(String delimiter, SortedMap<Long, List<String>> recordsBy
                                 .count()
                         * 2
                 > recordsByLine.size();
+    }
+
+    /** The title may then be the header of a single column, since nothing tells this header from the rows. */
+    private boolean hasOnlyTextBelowOneTitle() {
+        return findHeaderLine() == 2
+                && countCells(1) == 1
+                && !recordsByLine.firstEntry().getValue().getFirst().matches("(#|sep=).*")
+                && recordsByLine.keySet().stream().noneMatch(this::hasNumber);
+    }
+
+    private boolean hasNumber(long lineNumber) {
+        return recordsByLine.getOrDefault(lineNumber, List.of()).stream()
+                .map(String::strip)
+                .anyMatch(DelimitedSample::isNumberOrDate);
+    }
+
+    static boolean isNumberOrDate(String cell) {
+        return cell.matches("[-+]?\\d[\\d.,/:\\s-]*");
     }
 
     /** The cells of a single column may hold any other delimiter. */
@@ -121,7 +140,8 @@ record DelimitedSample(String delimiter, SortedMap<Long, List<String>> recordsBy
         int extraColumnCount = countNamedColumns() - other.countNamedColumns();
         if (headerLine < otherHeaderLine) {
             // The other header is a row of this table, or lies inside one.
-            return countCells(otherHeaderLine) == 0 || (countCells(otherHeaderLine) > 1 && extraColumnCount >= 0);
+            return countCells(otherHeaderLine) == 0
+                    || (countCells(otherHeaderLine) > 1 && (extraColumnCount >= 0 || hasNumber(otherHeaderLine)));
         }
         // An earlier header is a title with punctuation only if this one lacks that character.
         return extraColumnCount > 0 && (headerLine == otherHeaderLine || other.countCells(headerLine) == 1);

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.NullNode;
@@ -18,6 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Converts the values of a file's rows to the types of their fields, and reports unmapped fields. Not thread-safe. */
 final class SourceConverter {
     private static final int MAX_REPORTED_FIELDS = 1_000;
+    private static final Pattern ZERO_FRACTION = Pattern.compile("(-?\\d+)\\.00?");
 
     private final InputFile file;
     private final Consumer<String> log;
@@ -84,13 +86,12 @@ final class SourceConverter {
                         + firstSymbol + "]; give the currency its own field, or map this one as keyword");
     }
 
-    /** Returns the digits of a value such as {@code 1.0}, if its field has an integer type and saves it as a number. */
+    /** Drops the fraction of a value such as {@code 1.0} in an integer field. Other notations, such as {@code 12E3}, may be codes. */
     Optional<String> normalizeInteger(String path, JsonNode value) {
+        Matcher matcher = ZERO_FRACTION.matcher(value.asString());
         return Optional.ofNullable(convertersByPath.get(path))
-                .filter(ColumnConverter::hasIntegerType)
-                .map(converter -> convertScalar(path, converter, value))
-                .filter(converted -> converted.isNumber() && ColumnConverter.isLong(converted))
-                .map(converted -> Long.toString(converted.asLong()));
+                .filter(converter -> converter.hasIntegerType() && matcher.matches())
+                .map(_ -> matcher.group(1));
     }
 
     /** Modifies {@code source}. Throws {@link IllegalArgumentException} if a value does not fit its field. */

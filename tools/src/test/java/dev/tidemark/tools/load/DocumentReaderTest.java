@@ -259,6 +259,18 @@ class DocumentReaderTest {
     }
 
     @Test
+    void keepsIdsThatLookLikeOneNumberDistinct() throws IOException {
+        readAll("id,a\n12E3,x\n12000,x\n+5,x\n");
+        assertThat(ids).containsExactly("12E3", "12000", "+5");
+    }
+
+    @Test
+    void takesNoListInACellForColumns() throws IOException {
+        assertThatThrownBy(() -> readAll("title\nred|blue\ngreen|big\n")).hasMessageContaining("pass --delimiter");
+        assertThat(readAll("id,tags\n1,a|b|c\n2,d|e|f\n")).startsWith("{\"id\":1,\"tags\":\"a|b|c\"}");
+    }
+
+    @Test
     void stopsIfTwoDelimitersArePlausible() throws IOException {
         String csv = "title;price, net\nLamp;1,50\n";
         assertThatThrownBy(() -> readAll(csv)).hasMessageContaining("may be [,] or [;]; pass --delimiter");
