@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -46,6 +47,7 @@ final class DeleteByQuery {
             "ignore_throttled");
 
     private static final int PAGE_SIZE = 1000;
+    private static final long RETRY_DELAY_MILLIS = 200;
 
     /** Lets the snapshot outlast a pause of the gateway between two pages. */
     private static final Duration KEEP_ALIVE_MARGIN = Duration.ofMinutes(1);
@@ -122,8 +124,8 @@ final class DeleteByQuery {
 
     private CompletableFuture<Long> deleteRemainingMatches(FreshnessDemand demand, Executor workers) {
         long size = Math.min(pageSize, maxDeletedCount - deletedCount);
-        // A page has at most PAGE_SIZE ids, and is released before the next one.
-        return reads.searchSnapshot(snapshot, search.put("size", size), demand, _ -> {})
+        search.put("size", size);
+        return readPage(demand, workers, System.nanoTime() + options.timeout().toNanos())
                 .thenComposeAsync(
                         response -> {
                             JsonNode page = Json.MAPPER.readTree(response.body());
@@ -152,6 +154,20 @@ final class DeleteByQuery {
                                             workers);
                         },
                         workers);
+    }
+
+    /** Repeats a search that may succeed later. Before the first page, a 503 goes to the client, which has lost nothing. */
+    private CompletableFuture<ReadResponse> readPage(FreshnessDemand demand, Executor workers, long deadlineNanos) {
+        // A page has at most PAGE_SIZE ids, and is released before the next one.
+        return reads.searchSnapshot(snapshot, search, demand, _ -> {}).thenCompose(response -> {
+            CompletableFuture<ReadResponse> result = CompletableFuture.completedFuture(response);
+            boolean retryable = response.status() == 429 || (response.status() == 503 && batchCount > 0);
+            return retryable && System.nanoTime() - deadlineNanos < 0 && !request.isDisconnected()
+                    ? result.thenComposeAsync(
+                            _ -> readPage(demand, workers, deadlineNanos),
+                            CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, workers))
+                    : result;
+        });
     }
 
     private void checkPage(ReadResponse response, JsonNode page) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.record.DocumentRecord.Put;
 import dev.tidemark.gateway.RawConnection;
 import dev.tidemark.gateway.http.Access;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -107,5 +109,18 @@ class DeleteByQueryTest {
                 "{'query': {'ids': {'values': ['1']}}}");
         assertThat(response.status()).isEqualTo(504);
         assertThat(response.getText()).contains("saved up to seq_no");
+    }
+
+    @Test
+    void repeatsAPageThatANodeRejectsOrDoesNotAnswer() throws IOException {
+        index.fixture.failNextPointRequest(ApiException.rejected("busy"));
+        AtomicBoolean failed = new AtomicBoolean();
+        server.deleteHook = () -> {
+            if (!failed.getAndSet(true)) {
+                index.fixture.failNextPointRequest(ApiException.unavailable("no answer"));
+            }
+        };
+        assertThat(deleteMatches("{'match_all': {}}").status()).isEqualTo(200);
+        assertThat(countDocuments()).isZero();
     }
 }

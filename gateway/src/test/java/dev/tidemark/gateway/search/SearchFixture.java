@@ -69,6 +69,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -104,6 +105,11 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     volatile Runnable fetchHook = () -> {};
 
     volatile boolean retriesOnce;
+
+    /** Makes the next request about a point in time fail with {@code error}. */
+    void failNextPointRequest(ApiException error) {
+        endpoint.pointError.set(error);
+    }
 
     private volatile long watermark = WATERMARK;
     private final Layout layout;
@@ -434,6 +440,7 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
     private static final class LocalEndpoint implements Endpoint {
         private final Map<Class<?>, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
         private volatile PointInTimeRequest lastOpenedPoint;
+        private final AtomicReference<ApiException> pointError = new AtomicReference<>();
 
         @Override
         public Address getAddress() {
@@ -447,6 +454,10 @@ final class SearchFixture implements RegionReader, ReadSession, ShardViews, Auto
 
         @Override
         public <R> CompletableFuture<R> call(Address destination, Lane lane, Request<R> request, Duration timeout) {
+            ApiException error = request instanceof PointInTimeRequest ? pointError.getAndSet(null) : null;
+            if (error != null) {
+                return CompletableFuture.failedFuture(error);
+            }
             if (request instanceof PointInTimeRequest point
                     && !point.shardsToOpen().isEmpty()) {
                 lastOpenedPoint = point;

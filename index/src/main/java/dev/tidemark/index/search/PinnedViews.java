@@ -40,6 +40,9 @@ final class PinnedViews {
     /** A younger point is not closed for its heap: the replicas hold most of that too, and its copies take time. */
     static final Duration COPY_GRACE_PERIOD = Duration.ofSeconds(5);
 
+    /** A request-scoped point with a longer keep-alive opens only while no copy runs. That of a slow search cannot wait. */
+    private static final Duration MAX_UNDELAYED_KEEP_ALIVE = Duration.ofMinutes(1);
+
     private static final Logger LOG = LoggerFactory.getLogger(PinnedViews.class);
 
     private final ShardViews currentViews;
@@ -101,6 +104,11 @@ final class PinnedViews {
                 && points.values().stream().filter(held -> !held.requestScoped).count() >= MAX_POINT_COUNT) {
             throw ApiException.rejected(
                     "an index node holds at most " + MAX_POINT_COUNT + " points in time and scrolls");
+        }
+        // The gateway repeats this, which delays the request instead of ending it half-way.
+        if (point.requestScoped && request.keepAliveMillis() > MAX_UNDELAYED_KEEP_ALIVE.toMillis() && copying) {
+            throw ApiException.rejected(
+                    "an index node is still writing the memory segments of earlier points in time to disk");
         }
         for (ShardId shard : request.shardsToOpen()) {
             currentViews

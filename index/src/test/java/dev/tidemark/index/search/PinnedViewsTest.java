@@ -45,13 +45,17 @@ class PinnedViewsTest implements ShardViews {
     private LuceneNodeStorage nodeStorage;
     private ShardStorage storage;
     private Executor closeExecutor = Runnable::run;
+    private Executor copyExecutor = Runnable::run;
     private boolean diskFull;
     private ShardWriter writer;
     private long watermark;
     private long nowNanos;
     private final List<LuceneSnapshot> snapshots = new ArrayList<>();
-    private final PinnedViews views =
-            new PinnedViews(this, () -> nowNanos, new PinnedViews.HeapLimits(4 << 20, 8 << 20), Runnable::run);
+    private final PinnedViews views = new PinnedViews(
+            this,
+            () -> nowNanos,
+            new PinnedViews.HeapLimits(4 << 20, 8 << 20),
+            task -> this.copyExecutor.execute(task));
 
     @BeforeEach
     void openShard(@TempDir Path directory) throws IOException {
@@ -193,6 +197,21 @@ class PinnedViewsTest implements ShardViews {
         }
         assertThat(closeTasks).hasSize(1);
         closeTasks.getFirst().run();
+    }
+
+    @Test
+    void delaysALongRequestWhileACopyRuns() throws IOException {
+        List<Runnable> copyTasks = new ArrayList<>();
+        copyExecutor = copyTasks::add;
+        openPoint(1);
+        while (watermark < 20) {
+            addDocument();
+        }
+        advanceClock(PinnedViews.EXPIRY_INTERVAL);
+        PointInTimeRequest request = new PointInTimeRequest(2, watermark, List.of(SHARD), 120_000, true, null);
+        assertThatThrownBy(() -> views.updatePoint(request)).hasMessageContaining("still writing");
+        copyTasks.getFirst().run();
+        assertThat(views.updatePoint(request).shards()).containsExactly(SHARD);
     }
 
     private void flushDocument() throws IOException {
