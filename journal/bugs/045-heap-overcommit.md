@@ -24,3 +24,4 @@ after a young collection includes old garbage, and would refuse requests on heal
 
 **What remains:** The pools of a node with all roles still fit only from about 3 GB. The refusal reacts to a full collection
 and shrinks no cache or indexing buffer, so it does not prove that a smaller heap suffices.
+`HeapBudgetTest.poolsOfAllRolesAreExpectedNotToFitOneGigabyte` is the expected failure.

@@ -1,6 +1,7 @@
 package dev.tidemark.core.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tidemark.core.config.Role;
@@ -19,14 +20,23 @@ class HeapBudgetTest {
     @Test
     void poolsOfAllRolesAddUpToNineTenthsOfTheHeap() {
         for (long heapBytes : List.of(4L << 30, 8L << 30, 32L << 30)) {
-            HeapBudget budget = HeapBudget.computeBudget(heapBytes, ALL_ROLES);
-            long totalBytes =
-                    Stream.of(Pool.values()).mapToLong(budget::getBytes).sum()
-                            + Stream.of(FixedPool.values())
-                                    .mapToLong(pool -> pool.computeBytes(heapBytes))
-                                    .sum();
-            assertThat((double) totalBytes / heapBytes).isCloseTo(0.9, within(1e-6));
+            assertThat((double) sumPoolBytes(heapBytes) / heapBytes).isCloseTo(0.9, within(1e-6));
         }
+    }
+
+    /** An expected failure. Once the pools fit, keep only the inner assertion. */
+    @Test
+    void poolsOfAllRolesAreExpectedNotToFitOneGigabyte() {
+        assertThatThrownBy(() -> assertThat(sumPoolBytes(1L << 30)).isLessThan(1L << 30))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static long sumPoolBytes(long heapBytes) {
+        HeapBudget budget = HeapBudget.computeBudget(heapBytes, ALL_ROLES);
+        return Stream.of(Pool.values()).mapToLong(budget::getBytes).sum()
+                + Stream.of(FixedPool.values())
+                        .mapToLong(pool -> pool.computeBytes(heapBytes))
+                        .sum();
     }
 
     @Test
