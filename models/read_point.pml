@@ -20,8 +20,9 @@
  * Parameters: TICKS ticks; RESTARTS restarts; ONE_GATEWAY.
  * The rule assumes one disk loss at a time: the previous relay's register
  * has reached its floor, and no round of a read spans two losses. OVERLAPPING_LOSSES and ROUND_SPANS_LOSSES each drop
- * one of these assumptions. Three losses in a row need one more, MERGED_LOSSES: every relay has finished its merge.
- * Otherwise its incarnation number can be lost with the only peer that stored it, and is then used twice.
+ * one of these assumptions.
+ * An open bug shows with three losses: the incarnation number of an unfinished merge is lost with the only peer that
+ * stored it, and is then used twice. MERGED_LOSSES excludes that trace, so that a search can find others.
  *
  * Each flag removes one rule:
  *   NO_FLOOR           a restarted relay answers at once

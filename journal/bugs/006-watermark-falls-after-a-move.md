@@ -33,4 +33,4 @@ The witness has one more component; one of 0.2.0 counts as expired.
 
 **Also found.** The first search with more than two restarts found a trace that needs no witness. A relay's unfinished merge stores its number on one peer, that peer loses its
 disk and recovers from home without hearing the relay, and the relay's next process, on an old disk, takes the same number. A reply that a gateway
-has held across that restart is then not fenced. That takes three disk losses with a partition between the relays after each of the first two. It is not fixed; the model names the assumption `MERGED_LOSSES`.
+has held across that restart is then not fenced. That takes three disk losses with a partition between the relays after each of the first two. It is an open bug, shown only in the model, by `read_point RESTARTS=3 ONE_GATEWAY`.

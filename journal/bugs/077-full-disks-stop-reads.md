@@ -13,5 +13,5 @@ The other shards of the same index no longer move the point past such a shard.
 
 **Cost.** The retained readers keep their heap and their deleted scratch files meanwhile; not measured.
 
-**What remains.** If another index can advance, it moves the point, and the full one answers 503 between its retries. A region has one watermark, so one of the two must yield, and a
+**What remains.** If another index can advance, it moves the point, and the full one answers 503 between its retries (the script's `--other-index`). A region has one watermark, so one of the two must yield, and a
 node that cannot write counts as dead. Two voting relays on full disks likewise count as two dead ones.

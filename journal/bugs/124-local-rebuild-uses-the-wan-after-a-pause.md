@@ -16,5 +16,5 @@
 
 **Tried in vain.** Pausing only the chunks and still applying the stream is simpler, but the disk then keeps filling, which an existing test forbids.
 
-**What remains.** After a real gap, or when a replica takes a backfill over again that it had left to a peer, the rest still comes from home. Fetching only the copied ranges from there needs a bound on the
+**What remains.** After a real gap (the script's `--past-retention`), or when a replica takes a backfill over again that it had left to a peer, the rest still comes from home. Fetching only the copied ranges from there needs a bound on the
 ranges that hold documents, which the stored progress lacks.

@@ -7,11 +7,9 @@ corrupt file was rebuilt.
 
 **Cause.** Only a checksum mismatch was handled.
 
-**Fix.** **Partly fixed.** The index and the topology are now rebuilt after a read error too. The register is not: a
-transient error on two relays would then delete both copies, and the watermark could fall. The error names the file, and
-deleting it lets the relay recover.
+**Fix.** All three are now rebuilt after a read error too. The register was at first left out, for fear that a transient error on two relays would lower
+the watermark. It cannot: two empty registers give no floor, so the relays then ask home (`waitsForHomeWhenTwoRelaysAreWipedAtOnce`).
 
-**Tests.** `SegmentLogTest.rebuildsAnUnreadableIndex`. `raftsync_unreadable_state_file_blocks_start.py` still fails for
-the register.
+**Tests.** `SegmentLogTest.rebuildsAnUnreadableIndex`, `RegisterStoreTest`, and `raftsync_unreadable_state_file_blocks_start.py`.
 
-**Cost.** None known.
+**Cost.** If two relays of a cut-off region cannot read their registers at the same start, the region answers nothing until it reaches home.

@@ -1,11 +1,13 @@
 """RB-14, FT-08: after a pause for a nearly full disk, a rebuild with source local fetches the rest from home.
 
 Needs root, for a tmpfs. Expected: no bulk WAN bytes, because the serving generation stays available. The small chunks
-only make the rebuild last some seconds. The control does not fill the disk.
+only make the rebuild last some seconds. The control does not fill the disk. With --past-retention, the writes during
+the pause exceed the retention of the relays.
 """
 
 import os
 import shutil
+import sys
 import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, wait_until
@@ -25,11 +27,20 @@ from region_support import (
 
 DOCUMENT_COUNT = 30_000
 FREE_RATIO = 0.09
+IS_PAST_RETENTION = "--past-retention" in sys.argv
 
 
 def reproduce() -> list[str]:
     with Cluster(
-        "--regions", 2, "--rtt", "2ms", "--set", "backfill.chunk_bytes=4kb", "--set", "backfill.window_chunks=2"
+        "--regions",
+        2,
+        "--rtt",
+        "2ms",
+        "--set",
+        "backfill.chunk_bytes=4kb",
+        "--set",
+        "backfill.window_chunks=2",
+        *(["--set", "channel.retention_bytes=1mb"] if IS_PAST_RETENTION else []),
     ) as cluster:
         home_url, region_url = cluster.get_url(), cluster.get_url(REGION)
 
@@ -49,6 +60,10 @@ def reproduce() -> list[str]:
                 with open(mount_point / "filler", "wb") as file:
                     os.posix_fallocate(file.fileno(), 0, usage.free - int(usage.total * FREE_RATIO))
                 time.sleep(3)
+                if IS_PAST_RETENTION:
+                    for _ in range(60):
+                        write_documents(home_url, "listings", range(200), padding_bytes=4000)
+                    time.sleep(25)
                 copied_count = get_copied_count()
                 (mount_point / "filler").unlink()
                 log_step(f"the rebuild paused at {copied_count} documents")

@@ -1,12 +1,14 @@
 """BR-06: if every copy of a shard has a full disk, reads get 503, although the last state is intact.
 
 Needs permission to mount a tmpfs of 32 MB, which holds the index directories of us-west. Expected: reads are answered,
-at an older watermark. --control does not fill the tmpfs.
+at an older watermark. --control does not fill the tmpfs. With --other-index, a second index has a copy on a node whose
+disk is not full.
 """
 
 import contextlib
 import shutil
 import subprocess
+import sys
 import time
 
 from harness import IS_CONTROL, Cluster, run_reproduction, send_request
@@ -15,6 +17,7 @@ from history_support import (
     create_index,
     find_longest_outage,
     list_nodes,
+    list_replica_nodes,
     load_documents,
     wait_for_green,
     wait_for_watermark,
@@ -27,12 +30,20 @@ def reproduce() -> list[str]:
         mount_point.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", mount_point], check=True)
         cleanup.callback(subprocess.run, ["umount", "--lazy", mount_point])
-        for node in list_nodes(cluster, "us-west", "index"):
+        full_nodes, has_other_index = list_nodes(cluster, "us-west", "index"), "--other-index" in sys.argv
+        if has_other_index:
+            create_index(url, "listings")
+            wait_for_green(url)
+            full_nodes = list_replica_nodes(cluster, "us-west")
+        for node in full_nodes:
             cluster.run_local("stop", node)
             shutil.move(cluster.directory / "data" / node / "index", mount_point / node)
             (cluster.directory / "data" / node / "index").symlink_to(mount_point / node)
             cluster.run_local("start", node)
-        create_index(home_url, "listings")
+        if has_other_index:
+            create_index(home_url, "categories", number_of_replicas=2)
+        else:
+            create_index(home_url, "listings")
         wait_for_watermark(url, "listings", load_documents(home_url, "listings", 100))
         wait_for_green(url)
         with (

@@ -6,6 +6,7 @@ import dev.tidemark.core.record.Tick;
 import dev.tidemark.core.runtime.Disk;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.core.runtime.StateFile;
+import dev.tidemark.core.runtime.UnreadableFileException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -164,11 +165,11 @@ final class RegisterStore {
         return new StateFile<>(disk, name, Catalog.FORMAT_VERSION, Catalog.class);
     }
 
-    /** A corrupt file is the same as a lost one, which every start-up recovers from. */
+    /** A corrupt or unreadable file is the same as a lost one, which every start-up recovers from. */
     static <T> Optional<T> readUnlessCorrupt(StateFile<T> file) {
         try {
             return file.readValue();
-        } catch (StateFile.CorruptFileException e) {
+        } catch (StateFile.CorruptFileException | UnreadableFileException e) {
             LOG.error("{}; recovering it from the relays", e.getMessage());
             file.disk().deleteFile(file.name());
             return Optional.empty();

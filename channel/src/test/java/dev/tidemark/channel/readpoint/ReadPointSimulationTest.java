@@ -138,8 +138,10 @@ class ReadPointSimulationTest {
         region.connected = false;
         region.network.getProcess(RELAYS.get(0)).kill();
         restartRelay(RELAYS.get(1), new SimulatedDisk());
-        region.simulation.runFor(Duration.ofSeconds(3));
-        assertThat(region.simulation.getNanoTime() - lastReadNanoTime).isGreaterThan(2_900_000_000L);
+        Duration duration = RegisterWitness.EXPIRY_WAIT.plusSeconds(3);
+        region.simulation.runFor(duration);
+        assertThat(region.simulation.getNanoTime() - lastReadNanoTime)
+                .isGreaterThan(duration.minusMillis(100).toNanos());
     }
 
     @Test
