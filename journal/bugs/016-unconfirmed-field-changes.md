@@ -20,3 +20,5 @@ template if its format prints what date detection recognizes; a value such as `"
 
 **Rejected or tried in vain:** The first version assumed that any field may hold any JSON type. It refused Magento's addition
 of a date field, which the differential test showed.
+
+**Still open:** the script `rebuild_date_field_loses_template_copy` shows what remains, and is expected to fail.

@@ -19,3 +19,5 @@ fields, and its rollback then gets 409. A value that only a widened type can hol
 
 **Rejected or tried in vain:** Acknowledging only after every region has switched: one outage would block all mapping
 changes.
+
+**Still open:** the script `rebuild_new_field_after_home_restart` shows what remains, and is expected to fail.

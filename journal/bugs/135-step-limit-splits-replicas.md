@@ -19,3 +19,5 @@ if its patch is within them.
 **Cost:** A document above that ceiling which 0.2.0 did save, such as a short one that backtracks for many seconds, is still
 unindexed on new replicas only. A flat 100 times kept a rebuild under an exponential pattern from failing within 30 s. A dry run lists documents above
 home's limit, which the rebuild itself accepts.
+
+**Still open:** the script `upgrade_saved_document_above_ceiling` shows what remains, and is expected to fail.

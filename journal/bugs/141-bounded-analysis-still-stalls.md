@@ -21,3 +21,5 @@ covers the search and the dry run.
 
 **Rejected or tried in vain:** A limit in proportion to a document's size, of 25,000,000 steps and 2,000 per byte: it refused
 documents well within the documented limits on tokens and patterns.
+
+**Still open:** the script `stress_normalizer_ignores_timeout` shows what remains, and is expected to fail.
