@@ -5,7 +5,7 @@ current decision, and names any later entry that supersedes it. The rest describ
 figures, read the [manual](../README.md#documentation).
 
 P1 to P5 are the [promises](../docs/guarantees.md#promises), and I1 to I10 the [invariants](../docs/architecture.md#invariants). In a
-checkout, each entry's harnesses and the patches of its rejected designs are beside it.
+checkout, each entry's harnesses and the patches of its rejected designs are beside it. [bugs](bugs/README.md) lists every known bug, and has an entry for each fix.
 
 | home and writes | topic |
 | --- | --- |
