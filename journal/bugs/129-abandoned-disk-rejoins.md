@@ -22,7 +22,9 @@ applied it stays out, keeps its data, and says so:
 **Cost.** `tidemark_raft_term` jumps to about 1.8e12. The order of two such procedures rests on the wall clock. If all
 disks are rolled back and all machines reboot, no node can know that a history was abandoned, and terms still repeat;
 a node with a disk of that history then leaves the group at the
-first entry that does not continue its epoch. If it is elected before that, the later writes are lost.
+first entry that does not continue its epoch. If it is elected before that, the later writes can be lost, by reading.
+`homelog_newer_disk_after_rollback_loses_writes.py` shows this open case. In its one run, home had no leader for 40 s; the
+control passed.
 
 **Not built.** A random group id for each restore needs no clock. But each node is restored alone, so the operator would
 have to pass the id to all of them.
