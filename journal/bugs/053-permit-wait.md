@@ -20,3 +20,7 @@ read while the first was delivering a response; it now does.
 **Cost:** A read that has to wait repeats the work up to its first megabyte. Not measured.
 
 **Rejected:** A timed wait on the thread: reads with the default timeout would still block small searches for 30 s.
+
+**A regression of this fix:** a model tester of the change found by reading that the exception which ends a waiting attempt was
+taken for a possibly corrupt file. Every wait therefore verified all files of the read's shards. It is now rethrown like an API
+error, and the test above checks that no replica is verified.

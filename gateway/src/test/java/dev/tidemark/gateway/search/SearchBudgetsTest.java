@@ -219,6 +219,7 @@ class SearchBudgetsTest {
                             .size())
                     .isEqualTo(19);
             await().until(() -> fixture.openViewCount.get() == 0);
+            assertThat(fixture.verifiedShards).isEmpty();
         }
     }
 

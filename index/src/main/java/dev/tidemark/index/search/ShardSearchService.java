@@ -333,7 +333,7 @@ public final class ShardSearchService implements AutoCloseable {
             LOG.error("Read failed", e);
             shardViews.failReplica(e.getShard(), e);
             throw ApiException.unavailable(String.valueOf(e.getMessage()));
-        } catch (ApiException e) {
+        } catch (ApiException | FetchBudget.PermitPendingException e) {
             throw e;
         } catch (RuntimeException | AssertionError e) {
             // Either a bug or a corrupt file. The gateway repeats the read on another replica.
