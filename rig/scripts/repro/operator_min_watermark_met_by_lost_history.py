@@ -1,0 +1,39 @@
+"""OP-04: a region that has not reached an emptied home meets `min_watermark` with the history that home has lost.
+
+With --control home keeps its disks.
+"""
+
+import shutil
+
+from harness import IS_CONTROL, Cluster, run_reproduction, send_request
+from operator_support import (
+    LOG_NODES,
+    create_index,
+    kill_nodes,
+    refresh_region,
+    start_nodes,
+    wait_for_leader,
+    write_bulk,
+)
+
+
+def reproduce() -> list[str]:
+    with Cluster("--regions", 2) as cluster:
+        url, region_url = cluster.get_url(), cluster.get_url("us-west")
+        create_index(url, "listings")
+        write_bulk(url, "listings", {f"listing-{number}": {"price": number} for number in range(100)})
+        refresh_region(region_url)
+        cluster.run_local("cut", "us-west")
+        kill_nodes(cluster, LOG_NODES)
+        for node in [] if IS_CONTROL else LOG_NODES:
+            shutil.rmtree(cluster.directory / "data" / node)
+        start_nodes(cluster, LOG_NODES)
+        wait_for_leader(url)
+        if not IS_CONTROL:
+            create_index(url, "listings")
+        seq_no = write_bulk(url, "listings", {"new": {"price": 1}})[0]["_seq_no"]
+        status = send_request("GET", f"{region_url}/listings/_doc/new?min_watermark={seq_no}").status
+        return [f"a get with the min_watermark {seq_no} of its write got 404, expected 412"] if status == 404 else []
+
+
+run_reproduction(reproduce)
