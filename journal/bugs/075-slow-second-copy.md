@@ -15,6 +15,8 @@ A restarted, paused or far too slow copy still holds nobody back; that was the r
 
 **Cost.** Writes in every region slow to the rate of such a copy: in the simulation, from 700 to 420 writes/s for a copy that applies 400.
 
+**A mistake of the first version.** It took holding the point for progress. Beside a point that stood still, a stalled second copy then held writers back for good; `FlowControlTest` caught that.
+
 **What remains.** Flow control never goes below `write.min_rate`, or below half of the recent steady rate. A copy that is slower than that still falls behind without a bound, and health says so. The script without its option is such a case
 (100 writes/s against a minimum of 2,000), and still fails.
 

@@ -3,6 +3,7 @@ package dev.tidemark.home.leader;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.runtime.EventLoop;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,11 +22,11 @@ final class StandbyTracker {
     /** Slower writes have not helped a replica that is this far behind the point. */
     private static final Duration MAX_DELAY = Duration.ofSeconds(4);
 
-    private record Advance(long seqNo, long nanoTime) {}
+    private record Advance(long seqNo, long nanoTime, boolean standby) {}
 
     private final EventLoop loop;
     private final NavigableMap<Long, Long> pointSeqNosByTime = new TreeMap<>();
-    private final Map<ShardId, Map<String, Advance>> standbysByShard = new HashMap<>();
+    private final Map<ShardId, Map<String, Advance>> advancesByShard = new HashMap<>();
 
     StandbyTracker(EventLoop loop) {
         this.loop = loop;
@@ -37,24 +38,26 @@ final class StandbyTracker {
         pointSeqNosByTime.put(nowNanos, pointSeqNo);
         pointSeqNosByTime.headMap(nowNanos - MAX_DELAY.toNanos()).clear();
         long minimumSeqNo = pointSeqNosByTime.firstEntry().getValue();
-        standbysByShard.keySet().retainAll(positions.keySet());
+        advancesByShard.keySet().retainAll(positions.keySet());
         positions.forEach((shard, positionsByNode) -> {
-            Map<String, Advance> standbys = standbysByShard.computeIfAbsent(shard, _ -> new HashMap<>());
-            standbys.keySet().retainAll(positionsByNode.keySet());
+            Map<String, Advance> advances = advancesByShard.computeIfAbsent(shard, _ -> new HashMap<>());
+            advances.keySet().retainAll(positionsByNode.keySet());
+            long leadingSeqNo = Collections.max(positionsByNode.values());
             positionsByNode.forEach((node, seqNo) -> {
-                Advance previous = standbys.get(node);
-                if (seqNo >= pointSeqNo || (previous != null && seqNo > previous.seqNo())) {
-                    standbys.put(node, new Advance(seqNo, nowNanos));
-                } else if (previous != null && seqNo < previous.seqNo()) {
-                    standbys.remove(node);
-                }
+                Advance previous = advances.getOrDefault(node, new Advance(seqNo, nowNanos, false));
+                // Holding the point shows no progress, because the point may stand still for another shard.
+                boolean progressing = seqNo > previous.seqNo() || (seqNo > 0 && seqNo == leadingSeqNo);
+                long advanceNanos = progressing ? nowNanos : previous.nanoTime();
+                boolean remainsStandby = previous.standby()
+                        && seqNo >= Math.max(previous.seqNo(), minimumSeqNo)
+                        && nowNanos - advanceNanos <= STALL_TIMEOUT.toNanos();
+                advances.put(
+                        node, new Advance(seqNo, advanceNanos, remainsStandby || (progressing && seqNo >= pointSeqNo)));
             });
-            standbys.values()
-                    .removeIf(advance ->
-                            advance.seqNo() < minimumSeqNo || nowNanos - advance.nanoTime() > STALL_TIMEOUT.toNanos());
         });
-        return standbysByShard.values().stream()
-                .flatMap(standbys -> standbys.values().stream()
+        return advancesByShard.values().stream()
+                .flatMap(advances -> advances.values().stream()
+                        .filter(Advance::standby)
                         .map(Advance::seqNo)
                         .sorted(Comparator.reverseOrder())
                         .skip(1)
