@@ -421,3 +421,21 @@ and models, and those of the reproduction scripts since `29a18394`. It also comp
 | `TopHitsTest` | As strict. The Berlin row had asserted a wrong bucket; `requests.txt` now compares that interval and zone with OpenSearch. A new row keeps the bucket in two parts. |
 | `CandidateSelectorTest`, `FetchBudgetTest`, `RatisConfigurationTest`, `WireSchemaTest`, `ShardHealthTest`, `TopologyGossipTest`, the other fixtures | As strict. They follow new parameters and types. |
 | `ElasticdumpCopy`, `GeneratedComparison`, `OpenSearchDifferentialIT`, `GatewayRoleTest`, `SearchFixture`, `PackageIT`, `StoredClusterIT`, the expected failures of `RestSpecIT`, `logfaults_file_error_campaign.py` | Stricter. `StoredClusterIT` deletes witnesses only before its first start. |
+
+## Second reading of the changes from `d8a3a6db` to `0e6d12bf`
+
+2027-01-08. The reader, a model, wrote none of these changes. It read the changed and deleted lines of the existing tests, models and reproduction
+scripts, but not the new scripts. No checker changed. It ran nothing, and found nothing less strict.
+
+| change | verdict |
+| --- | --- |
+| `stopsReadsWhenCutOffWithOneRelayDownAndOneRestarted` | **Objection met.** It observes 3 s beyond the wait, with the same tolerance of 100 ms. |
+| `upgrade_load_in_mixed_cluster.py` | **Objection met.** Through each node where the new `load` refuses, that of 0.2.0 must save exactly both rows. |
+| `search_cache_drops_best_phrase_hits.py` | **Objection met.** It compares the count under `min_score` before and after the flush. |
+| `read_point` | **Objection met** in the comments, which now call `RESTARTS=3 ONE_GATEWAY` an open bug. The model is unchanged, and the bug is not fixed. |
+| `history_known15_slow_second_copy.py` | Unchanged. Its bug is still listed as open, as the last reading demanded. |
+| `ElasticdumpCopy` expects a version conflict for a copy onto a deleted id | As strict. The copy must still fail, and the message shows that it had kept version 10. `ApiContractIT` still covers `document_deleted_exception`. |
+| `clients_elasticdump_outage_drops_documents.py`, `clients_migration_steps.py` | As strict. The rows gain the `_version` that the guide's command needs, and `start_opensearch` moved unchanged. |
+| `core_local_rebuild_uses_wan_after_pause.py`, `history_known11_full_disks_stop_reads.py` | As strict without their new options, which add the cases that remain open. |
+| `HeapBudgetTest`, `GatewayRoleTest`, `PinnedViewsTest`, `SearchFixture` | The old cases are as strict. The first gains an expected failure for an open bug. |
+| `ReadFailuresTest`, `SearchBudgetsTest`, `DeleteByQueryTest`, `DocumentReaderTest`, `bin/test` | Stricter: they only gain checks. |
