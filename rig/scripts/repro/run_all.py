@@ -19,6 +19,7 @@ from typing import NamedTuple
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parents[2]
 BUG_LIST_PATH = PROJECT_DIRECTORY / "journal/bugs/README.md"
+SCRIPT_PATTERN = re.compile(r"`([^`]+)`")
 CORES_PER_JOB = 5
 # Without the optimizing compiler, a short-lived cluster needs far less CPU.
 DEFAULT_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=6"
@@ -26,8 +27,8 @@ DEFAULT_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=6"
 
 class Bug(NamedTuple):
     number: int
-    is_fixed: bool
-    script_names: list[str]
+    script_names: list[str]  # each may end with options
+    expected_failures: list[str]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -44,7 +45,11 @@ def parse_arguments() -> argparse.Namespace:
 def read_bugs() -> list[Bug]:
     """Parses the table rows, whose first two cells are the number and the status, and whose last names the scripts."""
     rows = re.findall(r"^\| \[?(\d+)[^|]*\| (\w+) \|.*\|([^|\n]*)\|$", BUG_LIST_PATH.read_text(), re.MULTILINE)
-    return [Bug(int(number), status == "fixed", re.findall(r"`(\w+)`", cell)) for number, status, cell in rows]
+    bugs = []
+    for number, status, cell in rows:
+        open_part = "" if status == "fixed" else cell.partition("fixed part:")[0]
+        bugs.append(Bug(int(number), SCRIPT_PATTERN.findall(cell), SCRIPT_PATTERN.findall(open_part)))
+    return bugs
 
 
 def select_script_names(bugs: list[Bug], arguments: argparse.Namespace) -> list[str]:
@@ -71,7 +76,9 @@ def run_script(name: str, is_failure_expected: bool, arguments: argparse.Namespa
     cores = sorted(os.sched_getaffinity(0))
     command = ["taskset", "--cpu-list", ",".join(map(str, cores[job_index % len(cores) :: arguments.jobs]))]
     command += ["timeout", "--foreground", "--kill-after=90", "900"]
-    command += [sys.executable, "-u", str(SCRIPT_DIRECTORY / f"{name}.py"), *["--control"] * arguments.control]
+    stem, *options = name.split()
+    command += [sys.executable, "-u", str(SCRIPT_DIRECTORY / f"{stem}.py"), *options]
+    command += ["--control"] if arguments.control else []
     log_path = arguments.output_directory / f"{name}.log"
     start_time = time.monotonic()
     with log_path.open("w") as log_file:
@@ -94,7 +101,7 @@ def main() -> int:
     names = select_script_names(bugs, arguments)
     if not names:
         sys.exit(f"{BUG_LIST_PATH} names no script for {arguments.bugs}")
-    expected_failures = {name for bug in bugs if not (bug.is_fixed or arguments.control) for name in bug.script_names}
+    expected_failures = {name for bug in bugs if not arguments.control for name in bug.expected_failures}
     free_jobs: queue.Queue = queue.Queue()
     for job_index in range(arguments.jobs):
         free_jobs.put(job_index)
