@@ -81,6 +81,14 @@ class DiskBudgetTest {
         space.checkFlush(50);
     }
 
+    /** An expected failure. Once such a merge fails by itself, keep only the inner assertion. */
+    @Test
+    void mergeLargerThanTheDiskIsExpectedToWaitUntilItIsAborted() {
+        assertThatThrownBy(() ->
+                        assertThatThrownBy(() -> startsAtOnce(2 * totalBytes)).isInstanceOf(IOException.class))
+                .isInstanceOf(AssertionError.class);
+    }
+
     private DiskPressure measurePressure(DiskPressure previous, long currentFreeBytes) {
         freeBytes = currentFreeBytes;
         return space.measurePressure(previous);

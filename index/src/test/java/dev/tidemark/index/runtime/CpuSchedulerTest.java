@@ -1,6 +1,7 @@
 package dev.tidemark.index.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.catalog.ShardId;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,20 @@ class CpuSchedulerTest {
             merge.pollProgress();
             waitUntil(merge::pollProgress);
         }
+    }
+
+    /** An expected failure. Once a rebuild keeps a share under a search overload, keep only the inner wait. */
+    @Test
+    void rebuildIsExpectedToMakeNoProgressWhileSearchesQueue() {
+        BusyTask building = startBusyTask(scheduler.getExecutors(BUILDING).bulk());
+        scheduler.getReadQueue().submitRead(false, readsReleased::join);
+        scheduler.getReadQueue().submitRead(false, readsReleased::join);
+        waitUntil(scheduler.getReadQueue()::isDelayed);
+        await().atMost(Duration.ofSeconds(30)).during(Duration.ofMillis(300)).until(() -> !building.pollProgress());
+
+        assertThatThrownBy(() -> await().atMost(Duration.ofSeconds(1))
+                        .until(() -> building.iterationCount().get() > 100_000))
+                .isInstanceOf(ConditionTimeoutException.class);
     }
 
     private double getCpuSeconds(String workClass) {
