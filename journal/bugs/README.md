@@ -41,7 +41,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [24](024-export-fails-on-saved-documents.md) | fixed | loss | One truncated emoji, or 100 large documents, fail the whole export. Number literals change. | `operator_export_fails_on_saved_documents` |
 | [25](025-reseed-promotes-canary.md) | fixed | wrong | A re-seed gives a canary's layout to every region, with no rollback. | `operator_reseed_promotes_canary` |
 | [26](026-export-tombstones-and-late-load.md) | open | wrong | By reading: `export` omits the tombstone of an id created after the backup; a late load outranks newer writes; a region can follow a restored history, or meet `min_watermark` with the old one. Remaining: tombstones from before the relays' logs, and the last two cases. | `operator_export_lacks_expired_tombstone` `operator_min_watermark_met_by_lost_history`; fixed part: `operator_export_tombstones_and_late_load` |
-| [27](027-load-wrong-delimiter.md) | fixed | wrong | A valid CSV is split at the wrong character, and every row is saved garbled. | `clients_load_wrong_delimiter` |
+| [27](027-load-wrong-delimiter.md) | open | wrong | A valid CSV is split at the wrong character, and every row is saved garbled. Remaining: two stray quotes in one column join the rows between them. | `clients_load_guesses_ambiguous_table`; fixed part: `clients_load_wrong_delimiter` |
 | [28](028-load-late-bulk.md) | fixed | loss | A bulk that `load` has repeated arrives late, and turns `sold` back to `available`. | `clients_load_late_bulk_overwrites` |
 | [29](029-elasticdump-drops-batches.md) | fixed | loss | The documented elasticdump copy drops thousands of documents after a link cut. | `clients_elasticdump_outage_drops_documents` † |
 | [30](030-migration-steps.md) | fixed | loss | The guide's steps lose a listing, revive one and round longs. Copies in both directions drop excluded fields. | `clients_migration_steps` |
@@ -75,7 +75,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [53](053-permit-wait.md) | fixed | stall | The wait for a fetch permit ignores the timeout. | `stress_known_s6_permit_wait` |
 | [54](054-slow-top-hits-fails-under-writes.md) | fixed | promise | A slow `top_hits` or `inner_hits` search gets 503 under any writes. | `search_slow_top_hits_fails_under_writes` |
 | [55](055-collapse-exceeds-limits.md) | fixed | promise | `collapse` refuses a page of 24 small hits with 413. | `search_collapse_exceeds_limits` |
-| [56](056-scroll-closed-by-writes.md) | open | promise | The only scroll of a cluster is closed under 2,000 writes/s. Remaining: many scrolls or points that are opened at once on a small heap. | `search_concurrent_scrolls_under_writes`; fixed part: `clients_scroll_closed_by_writes` |
+| [56](056-scroll-closed-by-writes.md) | open | promise | The only scroll of a cluster is closed under 2,000 writes/s. Remaining: many scrolls or points that are opened at once on a small heap. | none; fixed part: `clients_scroll_closed_by_writes` `search_concurrent_scrolls_under_writes` |
 
 ## Home stops or fails writes after an ordinary fault
 
@@ -189,6 +189,8 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [149](149-load-merges-ids.md) | open | loss | Partly caused by the fixes of 27 and 32: `load` merges the ids `12E3` and `12000`, and misreads delimiters. Remaining: a one-column file of equally long lists with numbers reads as a table below a title. | `clients_load_guesses_ambiguous_table`; fixed part: `clients_load_merges_ids_and_misreads_delimiter` |
 | [150](150-delete-by-query-loses-snapshot.md) | fixed | promise | Caused by the fix of 8: under bulk writes, overlapping `_delete_by_query` requests stop halfway. | `search_delete_by_query_loses_snapshot` |
 | [151](151-expired-witness-stops-reads.md) | open | stall | The cost of the fix of 6: two of three relays that return after 30 s answer nothing while their region is cut off. | `readpoint_expired_witness_stops_reads` |
+| 152 | open | stall | Caused by the fix of 73: after a short cut, a shard that backfills stops every other index. | `readpoint_passed_shard_stalls_other_indexes` |
+| [153](153-permit-wait-scrubs-replicas.md) | fixed | promise | Caused by the fix of 53: each wait for a permit checksums whole replicas, unpaced. | `limits_permit_wait_scrubs_replicas` |
 
 ## Limits for which no fix is known
 
@@ -224,6 +226,9 @@ Suspected losses and wrong answers come first.
 - A bulk may continue its sub-batches after its key's revocation. Keys are reloaded on the gateway's worker pool, so overload may delay a revocation.
 - A changed `region` or `roles` in a node's own file seems to be accepted. An empty `api-keys.txt` locks out the admin. `restore` refuses a node whose `weight` changed after the backup.
 - Nothing detects a blocked transport thread (42), or a document store that hangs while the Raft log works. A joining log node that answers but never catches up delays other membership changes.
+- `index/lucene` may still sync directories with `IOUtils.fsync`, which ignores errors. With full disks, deleting an index may free no space, because the read point cannot advance.
+- A slow second copy now slows writers, against WR-17. A dead only copy and 5 s of lag stall other indexes for up to 45 s. The 1.5 s probe of routed writes may cause resend loops on slow links. Partitions among relays of both releases are untested.
+- Concurrent `_mget` requests with a `_source` filter on a 1 MB document occupy the gateway's workers for over 12 s, and may delay bulks. One `_msearch` of 150 heavy items gets 429 for most of them. Single library calls can exceed SE-07's 100 ms.
 - `ConnectionResetter` may livelock a catch-up over a very slow Raft link. An unreadable segment header delays a node's start by 30 s, perhaps for each segment. An 8 s stall of all disks caused one needless handover.
 - `LogCursor` keeps 4 MB for each lagging subscription. A hung index disk may pin the relays' logs. File mappings still rose with 900 replicas. The pages of `_delete_by_query` reserve no gateway memory. A paused node may exhaust its 64 `verify` leases.
 - A rebuild from 200 to 400 shards gave another index 12.7 s of lag, once. A local rebuild may wait 30 s for a paused source. A definition over 2 MB can be created, but not rebuilt.
