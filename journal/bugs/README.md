@@ -189,7 +189,7 @@ bug's entry: how it showed, its cause, the fix and its cost. A bug is `fixed` on
 | [149](149-load-merges-ids.md) | open | loss | Partly caused by the fixes of 27 and 32: `load` merges the ids `12E3` and `12000`, and misreads delimiters. Remaining: a one-column file of equally long lists with numbers reads as a table below a title. | `clients_load_guesses_ambiguous_table`; fixed part: `clients_load_merges_ids_and_misreads_delimiter` |
 | [150](150-delete-by-query-loses-snapshot.md) | fixed | promise | Caused by the fix of 8: under bulk writes, overlapping `_delete_by_query` requests stop halfway. | `search_delete_by_query_loses_snapshot` |
 | [151](151-expired-witness-stops-reads.md) | open | stall | The cost of the fix of 6: two of three relays that return after 30 s answer nothing while their region is cut off. | `readpoint_expired_witness_stops_reads` |
-| 152 | open | stall | Caused by the fix of 73: after a short cut, a shard that backfills stops every other index. | `readpoint_passed_shard_stalls_other_indexes` |
+| [152](152-passed-shard-stalls-other-indexes.md) | fixed | stall | Caused by the fix of 73: after a short cut, a shard that backfills stops every other index. | `readpoint_passed_shard_stalls_other_indexes` |
 | [153](153-permit-wait-scrubs-replicas.md) | fixed | promise | Caused by the fix of 53: each wait for a permit checksums whole replicas, unpaced. | `limits_permit_wait_scrubs_replicas` |
 
 ## Limits for which no fix is known

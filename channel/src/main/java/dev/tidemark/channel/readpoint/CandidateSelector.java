@@ -157,10 +157,7 @@ final class CandidateSelector {
     /** Returns whether the live {@code node} may still open the point from its disk. A node that starts reports no replica at first. */
     private boolean isReopening(String node, ShardId shard) {
         ReplicaStatus replica = getReplicas(shard).get(node);
-        return replica == null
-                || (replica.state() == State.FAILED
-                        ? !table.hasFailedPersistently(node, shard)
-                        : !replica.heldTicks().isEmpty());
+        return replica == null || (replica.state() == State.FAILED && !table.hasFailedPersistently(node, shard));
     }
 
     /** Returns whether every replica of {@code shard} is still opening, or replaying what the point has long passed. */

@@ -176,6 +176,15 @@ class CandidateSelectorTest {
     }
 
     @Test
+    void doesNotWaitDuringACatchUpForABackfillOfAShardThatThePointHasPassed() {
+        catchingUp = true;
+        reportOtherIndex(POINT, 9);
+        SimulatedRegion.INDEX_NODES.forEach(
+                node -> report(node, createReplica(1, 0, BACKFILLING, 0, 1), createReplica(1, 1, BACKFILLING, 0, 1)));
+        assertThat(selectTickNumber(10)).contains(9L);
+    }
+
+    @Test
     void acceptsAProposalUnlessAReportedShardLacksIt() {
         catchingUp = true;
         assertThat(createSelector().acceptsProposal(createTick(9))).isTrue();
