@@ -63,6 +63,8 @@ public final class SimulatedChannel {
     private final Map<String, Membership> relayMemberships = new TreeMap<>();
     private Duration diskLatency = Duration.ofMillis(2);
     private final Map<String, Duration> frameDelays = new TreeMap<>();
+    private final Map<String, ShapedLink> localLinks = new TreeMap<>();
+    private String leader = "home-1";
     private TestHistory history;
     private ShapedLink link;
     private long replayFloorSeqNo = Long.MAX_VALUE;
@@ -83,12 +85,21 @@ public final class SimulatedChannel {
     }
 
     public ShapedLink shapeLink(double megabitsPerSecond) {
-        link = new ShapedLink(simulation, megabitsPerSecond, payload -> switch (payload) {
+        link = createLink(megabitsPerSecond);
+        return link;
+    }
+
+    /** Limits all streams of {@code relay} inside its region together. Call it before the relay starts. */
+    public ShapedLink shapeLocalStreams(String relay, double megabitsPerSecond) {
+        return localLinks.computeIfAbsent(relay, _ -> createLink(megabitsPerSecond));
+    }
+
+    private ShapedLink createLink(double megabitsPerSecond) {
+        return new ShapedLink(simulation, megabitsPerSecond, payload -> switch (payload) {
             case Frame frame -> frame.batch().payload().length;
             case TimedChunk timed -> timed.chunk().payload().length;
             default -> 0;
         });
-        return link;
     }
 
     /** Starts every log node and relay, and waits until the relays are current. */
@@ -111,7 +122,9 @@ public final class SimulatedChannel {
             startLogNode(node);
             return;
         }
-        RoleContext context = network.startRole(node, Role.RELAY, settings);
+        RoleContext direct = network.startRole(node, Role.RELAY, settings);
+        RoleContext context =
+                localLinks.containsKey(node) ? localLinks.get(node).wrapLocalStreams(direct) : direct;
         relayMemberships.put(node, context.membership());
         relayMetrics.put(node, new SimpleMeterRegistry());
         ((CompositeMeterRegistry) context.metrics()).add(relayMetrics.get(node));
@@ -209,6 +222,13 @@ public final class SimulatedChannel {
         logNodes.remove(logNode);
     }
 
+    /** Makes {@code logNode} the only leader, in a new epoch. */
+    public void electLeader(String logNode) {
+        leader = logNode;
+        logNodes.forEach((node, channel) -> channel.setLeader(node.equals(leader)));
+        commitBatch(history.addCatalog(Settings.DEFAULTS));
+    }
+
     public void commitBatch(Batch batch) {
         logNodes.values().forEach(logNode -> logNode.appendBatch(batch));
     }
@@ -242,7 +262,7 @@ public final class SimulatedChannel {
         RoleContext direct = wrapWithFrameDelay(network.startRole(node, Role.LOG, settings));
         RoleContext context = link == null ? direct : link.wrapContext(direct);
         HomeChannel channel = new HomeChannel(context, getDisk(node), createDiskExecutor(context), () -> {});
-        channel.setLeader(node.equals("home-1"));
+        channel.setLeader(node.equals(leader));
         history.listBatches().forEach(channel::appendBatch);
         logNodes.put(node, channel);
         context.endpoint().onRequest(BackfillRequest.class, context.loop(), (_, request) -> {

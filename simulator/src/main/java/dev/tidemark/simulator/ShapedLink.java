@@ -71,6 +71,7 @@ public final class ShapedLink {
     private Queueing queueing = Queueing.DEEP;
     private double bytesPerSecond;
     private double lossRatio;
+    private long propagationNanos = EXTRA_DELAY_NANOS;
     private long addedDelayNanos;
     private boolean transmitting;
     private long maxQueueNanos;
@@ -125,11 +126,21 @@ public final class ShapedLink {
 
     /** Returns the context of a role whose messages to other regions cross this link. */
     public RoleContext wrapContext(RoleContext context) {
+        return wrapContext(context, false);
+    }
+
+    /** Returns the context of a role whose live lane inside its region has this link's capacity, and no added delay. */
+    public RoleContext wrapLocalStreams(RoleContext context) {
+        propagationNanos = 0;
+        return wrapContext(context, true);
+    }
+
+    private RoleContext wrapContext(RoleContext context, boolean local) {
         return new RoleContext(
                 context.node(),
                 context.membership(),
                 context.settings(),
-                new ShapedEndpoint(context, context.endpoint()),
+                new ShapedEndpoint(context, context.endpoint(), local),
                 context.loop(),
                 context.random(),
                 context.metrics());
@@ -195,7 +206,7 @@ public final class ShapedLink {
             }
             Deque<Transfer> connection = packet.transfer().connection;
             while (!connection.isEmpty() && connection.getFirst().missingBytes == 0) {
-                simulation.schedule(EXTRA_DELAY_NANOS + addedDelayNanos, connection.remove().departure);
+                simulation.schedule(propagationNanos + addedDelayNanos, connection.remove().departure);
             }
             transmitNextPacket();
         });
@@ -204,8 +215,10 @@ public final class ShapedLink {
     private final class ShapedEndpoint implements Endpoint {
         private final RoleContext context;
         private final Endpoint delegate;
+        private final boolean local;
 
-        ShapedEndpoint(RoleContext context, Endpoint delegate) {
+        ShapedEndpoint(RoleContext context, Endpoint delegate, boolean local) {
+            this.local = local;
             this.context = context;
             this.delegate = delegate;
         }
@@ -217,13 +230,14 @@ public final class ShapedLink {
 
         @Override
         public void send(Address destination, Lane lane, Message message) {
-            if (context.isInRegion(destination.node())) {
+            if (context.isInRegion(destination.node()) != local || (local && lane != Lane.LIVE)) {
                 delegate.send(destination, lane, message);
             } else {
                 sendPayload(
                         context.node().name(),
                         destination.node(),
-                        lane,
+                        // Inside a region, the live lane has one connection, as the control lane does.
+                        local ? Lane.CONTROL : lane,
                         message,
                         () -> delegate.send(destination, lane, message));
             }
@@ -246,7 +260,7 @@ public final class ShapedLink {
                     type,
                     executor,
                     (sender, request) -> handler.apply(sender, request).thenCompose(response -> {
-                        if (context.isInRegion(sender.node())) {
+                        if (local || context.isInRegion(sender.node())) {
                             return CompletableFuture.completedFuture(response);
                         }
                         CompletableFuture<R> delayed = new CompletableFuture<>();

@@ -34,7 +34,6 @@ import java.util.function.Function;
 /** Connects simulated processes, with delay, reordering, duplication, loss and partitions. Not thread-safe. */
 public final class SimulatedNetwork {
     private static final long LOCAL_DELAY_NANOS = Duration.ofMillis(1).toNanos() / 4;
-    private static final long WAN_DELAY_NANOS = Duration.ofMillis(60).toNanos();
     private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
 
     /** The ratios of messages that are delayed, delivered twice and lost. A request is never delivered twice. */
@@ -48,6 +47,8 @@ public final class SimulatedNetwork {
     private final Map<String, Simulation.ProcessLoop> loops = new HashMap<>();
     private final Map<Address, SimulatedEndpoint> endpoints = new HashMap<>();
     private long maxReorderDelayNanos = Duration.ofMillis(30).toNanos();
+    private long wanDelayNanos = Duration.ofMillis(60).toNanos();
+    private boolean detectsSilence = true;
     private MessageFaults faults = MessageFaults.NONE;
     private BiPredicate<String, String> blocked = (_, _) -> false;
     private Set<String> firewalledNodes = Set.of();
@@ -83,6 +84,16 @@ public final class SimulatedNetwork {
         maxReorderDelayNanos = delay.toNanos();
     }
 
+    /** Sets the one-way delay between regions. */
+    public void setWanDelay(Duration delay) {
+        wanDelayNanos = delay.toNanos();
+    }
+
+    /** Lets a paused or partitioned node count as responsive, so that only the timeouts of the roles detect it. */
+    public void disableHeartbeats() {
+        detectsSilence = false;
+    }
+
     public void setMessageFaults(MessageFaults faults) {
         this.faults = faults;
     }
@@ -115,7 +126,7 @@ public final class SimulatedNetwork {
                 return;
             }
             boolean sameRegion = regionsByNode.getOrDefault(previous, "").equals(regionsByNode.get(hop));
-            delayNanos += sameRegion ? LOCAL_DELAY_NANOS : WAN_DELAY_NANOS;
+            delayNanos += sameRegion ? LOCAL_DELAY_NANOS : wanDelayNanos;
             if (drawEvent(faults.reorderRatio())) {
                 delayNanos += simulation.getRandom().nextLong(maxReorderDelayNanos);
             }
@@ -208,6 +219,9 @@ public final class SimulatedNetwork {
 
         @Override
         public boolean isResponsive(String node) {
+            if (!detectsSilence) {
+                return !getProcess(node).isKilled();
+            }
             return getProcess(node).isRunning()
                     && !isFirewalled(address.node(), node)
                     && !blocked.test(address.node(), node)

@@ -32,7 +32,13 @@ public final class LivenessTimeouts {
     /** A source lags if it lacks the position that another had this long ago. */
     public static final Duration MAX_SOURCE_LAG = multiplyPollInterval(4);
 
-    /** A relay polls the other regions once no log node has sent a status for this long. */
+    /** A relay gives up the WAN copy if its sources lack the position that those of a peer had this long ago. */
+    public static final Duration MAX_UPSTREAM_LAG = WAN_SOURCE_TIMEOUT;
+
+    /** The stream to a voting peer is congested while a frame has been in flight for this long. */
+    public static final Duration MAX_PEER_STREAM_DELAY = multiplyPollInterval(1.5);
+
+    /** A relay polls the other regions once no majority of the log nodes has sent a status for this long. */
     public static final Duration INDIRECT_POLL_DELAY = multiplyPollInterval(2.5);
 
     /** A relay that gains a way to home waits this long for the statuses of its peers before it pulls the WAN copy. */

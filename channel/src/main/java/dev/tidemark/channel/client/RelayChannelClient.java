@@ -58,7 +58,8 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
     private RelayChannelClient(RoleContext context) {
         this.context = context;
         totalWindowBytes = context.getHeapBudget().getBytes(Pool.RECEIVED_BATCHES);
-        this.progress = new ProgressTracker(context.loop());
+        this.progress =
+                new ProgressTracker(context.loop(), relay -> relay.status().getServedSeqNo());
         subscriber = new Subscriber(context);
         streamActivityNanos = context.loop().getNanoTime();
         assignment = RelayAssignment.assignRelays(context.getTopology(), context.node(), List.of());
@@ -215,7 +216,7 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
             List<Source> compatible = listCompatibleRelays();
             List<Source> current = compatible.stream()
                     .filter(relay -> relay.status().canServe(seqNo)
-                            && progress.isCurrent(relay.status().getHeadSeqNo()))
+                            && progress.isCurrent(relay.status().getServedSeqNo()))
                     .toList();
             List<Source> candidates = !current.isEmpty()
                     ? current
@@ -265,24 +266,29 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
         }
 
         private void subscribeToBest(List<Source> candidates, long nowNanos) {
-            int bestRank = candidates.stream()
-                    .mapToInt(relay -> getRank(relay.address()))
-                    .min()
-                    .orElseThrow();
-            InboundStream open = stream;
-            if (open != null
-                    && !open.isClosed()
-                    && candidates.stream().anyMatch(relay -> relay.address().equals(open.getSource()))) {
-                bestRelayNanos = getRank(open.getSource()) == bestRank ? nowNanos : bestRelayNanos;
-                if (nowNanos - bestRelayNanos < returnDelayNanos) {
+            int bestRank = candidates.stream().mapToInt(this::getRank).min().orElseThrow();
+            List<Source> best = candidates.stream()
+                    .filter(relay -> getRank(relay) == bestRank)
+                    .toList();
+            InboundStream open = hasOpenStream() ? stream : null;
+            Source source = candidates.stream()
+                    .filter(relay -> open != null && relay.address().equals(open.getSource()))
+                    .findFirst()
+                    .orElse(null);
+            if (source != null) {
+                if (getRank(source) == bestRank) {
+                    bestRelayNanos = nowNanos;
+                    return;
+                }
+                // A relay whose peers are congested is relieved as soon as a better one has reached the shard.
+                boolean relievesSource = source.status().limitSeqNo() > 0
+                        && best.stream().allMatch(relay -> relay.status().getServedSeqNo() >= seqNo);
+                if (nowNanos - bestRelayNanos < returnDelayNanos && !relievesSource) {
                     return;
                 }
             }
             if (!closed) {
                 closeStream();
-                List<Source> best = candidates.stream()
-                        .filter(relay -> getRank(relay.address()) == bestRank)
-                        .toList();
                 Source relay = best.get(context.random().nextInt(best.size()));
                 stream = subscriber.openStream(relay.address(), seqNo, history, filter, this);
                 bestRelayNanos = nowNanos;
@@ -290,8 +296,10 @@ public final class RelayChannelClient implements ChannelClient, AutoCloseable {
             }
         }
 
-        private int getRank(Address relay) {
-            return assignment.getRank(relay.node());
+        /** Among relays of equal rank in the assignment, one whose peers are congested is the last. */
+        private int getRank(Source relay) {
+            return 2 * assignment.getRank(relay.address().node())
+                    + (relay.status().limitSeqNo() > 0 ? 1 : 0);
         }
 
         private void restartAfterGap(Address relay) {

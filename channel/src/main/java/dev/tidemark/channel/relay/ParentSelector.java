@@ -54,6 +54,10 @@ final class ParentSelector {
     private final ProgressTracker peerProgress;
     private final ProgressTracker logNodeProgress;
     private final ProgressTracker upstreamProgress;
+
+    /** Compares this relay's upstreams with those of its peers, since a partition may leave it only a stalled one. */
+    private final ProgressTracker reachableProgress;
+
     private List<Source> peers = List.of();
     private List<Source> currentPeers = List.of();
 
@@ -74,9 +78,13 @@ final class ParentSelector {
     ParentSelector(RoleContext context, SegmentLog log, Subscriber subscriber) {
         this.context = context;
         this.log = log;
-        this.peerProgress = new ProgressTracker(context.loop());
-        this.logNodeProgress = new ProgressTracker(context.loop());
-        this.upstreamProgress = new ProgressTracker(context.loop());
+        this.peerProgress = new ProgressTracker(
+                context.loop(),
+                peer -> isVoting() ? peer.getProgressSeqNo() : peer.status().getServedSeqNo());
+        this.logNodeProgress = new ProgressTracker(context.loop(), Source::getProgressSeqNo);
+        this.upstreamProgress = new ProgressTracker(context.loop(), Source::getProgressSeqNo);
+        this.reachableProgress = new ProgressTracker(
+                context.loop(), peer -> peer.status().upstream().reachableSeqNo(), LivenessTimeouts.MAX_UPSTREAM_LAG);
         this.subscriber = subscriber;
         this.self = context.node().name();
         prefersFollowers = context.settings().get(ChannelSettings.PREFER_FOLLOWERS);
@@ -87,6 +95,15 @@ final class ParentSelector {
 
     Access getAccess() {
         return access;
+    }
+
+    /** Returns the highest position of the sources from which this relay could pull the WAN copy, or 0. */
+    long getReachableSeqNo() {
+        return access == Access.NONE ? 0 : getUpstreamSeqNo();
+    }
+
+    private long getUpstreamSeqNo() {
+        return upstreams.stream().mapToLong(Source::getProgressSeqNo).reduce(0, Math::max);
     }
 
     /** Returns whether a reachable source has a history that conflicts with this relay's. */
@@ -109,8 +126,11 @@ final class ParentSelector {
     void pollSources() {
         subscriber.pollSources(listPeerNodes(), Role.RELAY, log.getHeadSeqNo());
         if (isVoting()) {
-            subscriber.pollSources(context.getTopology().listLogNodes(), Role.LOG, log.getHeadSeqNo());
-            if (isLeaderMissing() || upstreams.stream().noneMatch(this::isHealthyLogNode)) {
+            List<String> logNodes = context.getTopology().listLogNodes();
+            subscriber.pollSources(logNodes, Role.LOG, log.getHeadSeqNo());
+            // The other log nodes can commit without a minority, which only another region's progress then shows.
+            if (isLeaderMissing()
+                    || upstreams.stream().filter(this::isHealthyLogNode).count() <= logNodes.size() / 2) {
                 subscriber.pollSources(listRemoteRelays(), Role.RELAY, log.getHeadSeqNo());
             }
         }
@@ -179,7 +199,11 @@ final class ParentSelector {
 
     private void updateAccess(boolean logWritable) {
         Access previous = access;
-        if (upstreams.isEmpty() || !logWritable || !peerProgress.isCurrent(log.getHeadSeqNo())) {
+        reachableProgress.selectCurrent(peers, 0, context.loop().getNanoTime());
+        if (upstreams.isEmpty()
+                || !logWritable
+                || !peerProgress.isCurrent(log.getHeadSeqNo())
+                || !reachableProgress.isCurrent(getUpstreamSeqNo())) {
             access = Access.NONE;
         } else {
             access = upstreams.getFirst().address().role() == Role.LOG ? Access.DIRECT : Access.THROUGH_REGION;
@@ -240,7 +264,8 @@ final class ParentSelector {
                 context.getTopology()
                         .listNodes(context.node().region(), Role.RELAY)
                         .indexOf(self));
-        sources.sort(preferParent(parent));
+        sources.sort(Comparator.comparing((Source peer) -> peer.status().limitSeqNo() > 0)
+                .thenComparing(preferParent(parent)));
         return sources;
     }
 
@@ -353,7 +378,6 @@ final class ParentSelector {
                 && upstream.path().stream().noneMatch(context::isInRegion);
     }
 
-    /** A log node that lags behind this region's relays may be in a minority, which only another region's progress shows. */
     private boolean isHealthyLogNode(Source source) {
         return source.address().role() == Role.LOG
                 && peerProgress.isCurrent(source.getProgressSeqNo())

@@ -288,7 +288,8 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
                     && !successor.isClosed()
                     && !isPeer(successor.getSource())
                     && selector.getAccess() != Upstream.Access.NONE;
-            return new Upstream(false, false, resubscribing, selector.getAccess(), List.of(), 0);
+            return new Upstream(
+                    false, false, resubscribing, selector.getAccess(), List.of(), 0, selector.getReachableSeqNo());
         }
         Upstream above = parent.status().upstream();
         List<String> path = new ArrayList<>(above.path());
@@ -301,7 +302,8 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
                 !isPeer(parent.address()),
                 selector.getAccess(),
                 List.copyOf(path),
-                above.roundTripNanos() + parent.getRoundTripNanos());
+                above.roundTripNanos() + parent.getRoundTripNanos(),
+                selector.getReachableSeqNo());
     }
 
     /** Returns the source of the active stream, while it is reachable. */

@@ -58,6 +58,7 @@ final class FrameSender {
     private long minRoundTripNanos = Long.MAX_VALUE;
     private long roundTripNanos;
     private long frameCount;
+    private long sentSeqNo;
     private long sentBytes;
     private long receivedBytes;
     private long creditBytes;
@@ -78,6 +79,7 @@ final class FrameSender {
         this.context = context;
         this.subscriber = subscriber;
         this.subscriptionId = request.subscriptionId();
+        this.sentSeqNo = request.afterSeqNo();
         this.creditBytes = request.creditBytes();
         this.retransmitCounter = retransmitCounter;
         this.minReorderNanos = context.isInRegion(subscriber.node()) ? LOCAL_REORDER_NANOS : WAN_REORDER_NANOS;
@@ -106,13 +108,20 @@ final class FrameSender {
     }
 
     /** Returns the age of the first unacknowledged frame that no later message has overtaken, or 0. */
-    private long getInFlightNanos(long nowNanos) {
+    long getInFlightNanos(long nowNanos) {
         for (Frame frame : unacknowledged.values()) {
             if (frame.sentNanos() - newestEchoNanos > 0) {
                 return nowNanos - frame.sentNanos();
             }
         }
         return 0;
+    }
+
+    /** Returns the position through which the subscriber has acknowledged every frame. */
+    long getAcknowledgedSeqNo() {
+        return unacknowledged.isEmpty()
+                ? sentSeqNo
+                : unacknowledged.firstEntry().getValue().batch().firstSeqNo() - 1;
     }
 
     /** Records that the subscription has reached the head of the log. */
@@ -142,6 +151,7 @@ final class FrameSender {
 
     void sendBatch(Batch batch) {
         long bytes = StreamMessages.getCreditBytes(batch);
+        sentSeqNo = batch.lastSeqNo();
         sentBytes += bytes;
         retransmitBudgetBytes =
                 Math.min(MAX_RETRANSMIT_BUDGET_BYTES, retransmitBudgetBytes + (long) (bytes * RETRANSMIT_RATIO));

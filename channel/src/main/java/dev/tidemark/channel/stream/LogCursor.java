@@ -56,9 +56,12 @@ abstract class LogCursor<T> {
         return atHole;
     }
 
-    /** Sends what the log holds and {@code sender} admits. Runs {@code onReadDone} after an asynchronous read. */
-    void sendAvailable(FrameSender sender, Runnable onReadDone) {
-        while (!reading && !atHole && afterSeqNo < log.getHeadSeqNo() && sender.canSend()) {
+    /**
+     * Sends what the log holds through {@code maxSeqNo} and {@code sender} admits. Runs {@code onReadDone} after an
+     * asynchronous read.
+     */
+    void sendAvailable(FrameSender sender, long maxSeqNo, Runnable onReadDone) {
+        while (!reading && !atHole && afterSeqNo < Math.min(maxSeqNo, log.getHeadSeqNo()) && sender.canSend()) {
             T item = readAhead.isEmpty() ? findItem(afterSeqNo) : readAhead.removeFirst();
             if (item != null) {
                 afterSeqNo = consumeItem(item, sender);

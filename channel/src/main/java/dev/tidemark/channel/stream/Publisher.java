@@ -56,13 +56,15 @@ public final class Publisher implements AutoCloseable {
 
     private static final int MAX_LOGGED_SUBSCRIPTION_COUNT = 16;
 
-    private record Subscription(Address subscriber, Subscribe request, FrameSender sender, LogCursor<?> cursor) {}
+    private record Subscription(Address subscriber, Subscribe request, FrameSender sender, LogCursor<?> cursor)
+            implements VoterPriority.Outbound {}
 
     private final RoleContext context;
     private final SegmentLog log;
     private final Supplier<Upstream> upstream;
     private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
     private final DecodedLog decodedLog;
+    private final VoterPriority voterPriority;
     private final LogRate logRate = new LogRate();
     private final Counter retransmitCounter;
     private final List<EventLoop.Timer> timers;
@@ -78,6 +80,7 @@ public final class Publisher implements AutoCloseable {
         Endpoint endpoint = context.endpoint();
         EventLoop loop = context.loop();
         decodedLog = new DecodedLog(log);
+        voterPriority = new VoterPriority(context);
         lastFlushNanos = loop.getNanoTime();
         String role = endpoint.getAddress().role().toString();
         retransmitCounter = context.metrics().counter("tidemark.channel.retransmitted.frames", "role", role);
@@ -170,10 +173,16 @@ public final class Publisher implements AutoCloseable {
     }
 
     private void handleQuery(Address sender, SourceQuery query) {
+        voterPriority.recordQuery(sender, query.headSeqNo());
         long replayStartSeqNo =
                 log.findReplayStart(0).map(StartPoint::afterSeqNo).orElse(0L);
         SourceStatus status = new SourceStatus(
-                query.sentNanos(), log.listRanges(), replayStartSeqNo, log.getHistory(), upstream.get());
+                query.sentNanos(),
+                log.listRanges(),
+                replayStartSeqNo,
+                log.getHistory(),
+                upstream.get(),
+                voterPriority.getLimitSeqNo());
         context.endpoint().send(sender, Lane.CONTROL, status);
         // A relay of another region subscribes to this log node as soon as its parent or its peer fails.
         if (context.endpoint().getAddress().role() == Role.LOG
@@ -216,7 +225,9 @@ public final class Publisher implements AutoCloseable {
                 || logRate.getSustainedBytesPerSecond() >= BUSY_BYTES_PER_SECOND;
         lastFlushNanos = flushDue ? nowNanos : lastFlushNanos;
         burstBytes = flushDue ? 0 : burstBytes;
-        for (Subscription subscription : List.copyOf(subscriptions.values())) {
+        List<Subscription> openSubscriptions = List.copyOf(subscriptions.values());
+        voterPriority.updateLimit(openSubscriptions);
+        for (Subscription subscription : openSubscriptions) {
             long subscriptionId = subscription.request().subscriptionId();
             FrameSender sender = subscription.sender();
             if (sender.isExpired()) {
@@ -273,7 +284,8 @@ public final class Publisher implements AutoCloseable {
     }
 
     private void sendAvailable(Subscription subscription) {
-        subscription.cursor().sendAvailable(subscription.sender(), () -> {
+        long maxSeqNo = voterPriority.getMaxSeqNo(subscription.subscriber());
+        subscription.cursor().sendAvailable(subscription.sender(), maxSeqNo, () -> {
             if (subscription.equals(subscriptions.get(subscription.request().subscriptionId()))) {
                 sendAvailable(subscription);
             }

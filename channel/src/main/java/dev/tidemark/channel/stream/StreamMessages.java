@@ -80,12 +80,27 @@ public final class StreamMessages {
     /** Asks for a {@link SourceStatus}, which echoes {@code sentNanos}, a time on the sender's clock. {@code headSeqNo} is the sender's position, or 0. */
     public record SourceQuery(long sentNanos, long headSeqNo) implements ChannelMessage {}
 
-    /** What a log node or relay can serve. {@code ranges} is as {@link SegmentLog#listRanges} returns it. */
+    /**
+     * What a log node or relay can serve.
+     *
+     * @param ranges as {@link SegmentLog#listRanges} returns them
+     * @param limitSeqNo the position after which a relay's shards and leaf relays wait for its voting peers, or 0
+     */
     public record SourceStatus(
-            long echoNanos, List<SeqNoRange> ranges, long replayStartSeqNo, History history, Upstream upstream)
+            long echoNanos,
+            List<SeqNoRange> ranges,
+            long replayStartSeqNo,
+            History history,
+            Upstream upstream,
+            long limitSeqNo)
             implements ChannelMessage {
         public long getHeadSeqNo() {
             return ranges.getLast().lastSeqNo();
+        }
+
+        /** Returns the position through which the source serves shards and leaf relays. */
+        public long getServedSeqNo() {
+            return limitSeqNo == 0 ? getHeadSeqNo() : Math.min(limitSeqNo, getHeadSeqNo());
         }
 
         /** Returns whether the source holds the record that follows {@code seqNo}. */

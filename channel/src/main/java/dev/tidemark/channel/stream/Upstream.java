@@ -11,6 +11,7 @@ import java.util.List;
  * @param access the best way in which a relay could pull that copy
  * @param path the relays between the source and the log node, nearest first
  * @param roundTripNanos the sum of the round trips along {@code path}
+ * @param reachableSeqNo the highest position of the sources from which a relay could pull that copy, or 0
  */
 public record Upstream(
         boolean connected,
@@ -18,18 +19,22 @@ public record Upstream(
         boolean pullsWanCopy,
         Access access,
         List<String> path,
-        long roundTripNanos) {
-    public static final Upstream NONE = new Upstream(false, false, false, Access.NONE, List.of(), 0);
+        long roundTripNanos,
+        long reachableSeqNo) {
+    public static final Upstream NONE = new Upstream(false, false, false, Access.NONE, List.of(), 0, 0);
 
     /** From best to worst. */
     public enum Access {
         DIRECT,
         THROUGH_REGION,
-        /** The relay reaches no source outside its region's relays, is behind its peers, or cannot write its log. */
+        /**
+         * The relay reaches no source outside its region's relays or cannot write its log, or it or its sources are behind
+         * its peers or theirs.
+         */
         NONE
     }
 
     public static Upstream ofLogNode(boolean leader) {
-        return new Upstream(true, leader, false, Access.DIRECT, List.of(), 0);
+        return new Upstream(true, leader, false, Access.DIRECT, List.of(), 0, 0);
     }
 }
