@@ -69,6 +69,7 @@ class Volume:
         size_mb: int = 320,
         is_thin: bool = False,
         mkfs_command: tuple = ("mkfs.ext4", "-q", "-b", "4096", "-m", "0"),
+        mount_options: str = "loop",
     ) -> None:
         self.pool_directory = pool_directory
         self.image = pool_directory / "volume.img"
@@ -76,6 +77,7 @@ class Volume:
         self.size_mb = size_mb
         self.is_thin = is_thin
         self.mkfs_command = mkfs_command
+        self.mount_options = mount_options
 
     def __enter__(self) -> "Volume":
         self.pool_directory.mkdir(parents=True)
@@ -109,7 +111,7 @@ class Volume:
                 next_block = int(last_block) + 1
 
     def mount_image(self) -> None:
-        run_command("mount", "-o", "loop", self.image, self.mount_point)
+        run_command("mount", "-o", self.mount_options, self.image, self.mount_point)
 
     def discard_unsynced_writes(self) -> None:
         """Shuts the file system down without flushing its page cache or journal, as xfstests does for a crash."""
