@@ -4,11 +4,16 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.IndexMetadata;
+import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.mapping.FieldMapping;
+import dev.tidemark.core.mapping.GeoPointMapping;
+import dev.tidemark.core.mapping.HiddenFields;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.gateway.read.ReadPoint;
 import dev.tidemark.gateway.read.ReadSession;
 import dev.tidemark.gateway.read.RoundLimits;
+import dev.tidemark.index.search.SourceFilter;
 import dev.tidemark.transport.Request;
 import java.util.List;
 import java.util.Map;
@@ -20,22 +25,37 @@ import java.util.function.Function;
 record GenerationPreview(String indexName, String region, int publicNumber) {
     static final String PARAMETER = "generation";
 
+    private static final List<String> GEO_POINT_SUFFIXES = List.of("", ".lat", ".lon", ".geohash", ".coordinates");
+
     /** {@code adminCheck} gets the name of a feature that needs the role {@code admin}, and may throw. */
     ReadSession wrapSession(ReadSession session, Consumer<String> adminCheck) {
         ReadSession preview = new PreviewSession(session, activateGeneration(session.getCatalog()), region);
-        Schema served = getSchema(session);
-        Schema previewed = getSchema(preview);
-        if (!previewed.getSourceExcludes().containsAll(served.getSourceExcludes())
-                || !(served.getSourceIncludes().isEmpty()
-                        || served.getSourceIncludes().equals(previewed.getSourceIncludes()))) {
+        if (mayRevealMore(getLayout(session), getLayout(preview))) {
             adminCheck.accept("a [generation] that may return fields which the active mapping's [_source] omits");
         }
         return preview;
     }
 
-    private Schema getSchema(ReadSession session) {
-        return Schema.of(session.getActiveGeneration(session.getCatalog().getIndex(indexName))
-                .layout());
+    private Layout getLayout(ReadSession session) {
+        return session.getActiveGeneration(session.getCatalog().getIndex(indexName))
+                .layout();
+    }
+
+    private static boolean mayRevealMore(Layout servedLayout, Layout previewedLayout) {
+        Schema served = Schema.of(servedLayout);
+        Schema previewed = Schema.of(previewedLayout);
+        List<String> includes = served.getSourceIncludes();
+        if (includes.isEmpty() && served.getSourceExcludes().isEmpty()) {
+            return false;
+        }
+        return !previewed.getSourceExcludes().containsAll(served.getSourceExcludes())
+                || !(includes.isEmpty() || includes.equals(previewed.getSourceIncludes()))
+                || HiddenFields.mayIndexMore(servedLayout, previewedLayout, field -> isHidden(served, field));
+    }
+
+    private static boolean isHidden(Schema served, FieldMapping field) {
+        List<String> suffixes = field instanceof GeoPointMapping ? GEO_POINT_SUFFIXES : List.of("");
+        return suffixes.stream().anyMatch(suffix -> SourceFilter.hidesPath(served, field.getName() + suffix));
     }
 
     ResponseWriter wrapWriter(ResponseWriter writer) {

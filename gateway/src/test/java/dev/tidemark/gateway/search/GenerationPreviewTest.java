@@ -30,9 +30,32 @@ class GenerationPreviewTest {
             """)
     void needsAnAdminIfItHidesLessThanTheActiveGeneration(
             String activeFilter, String previewedFilter, boolean needsAdmin) {
-        Generation active = createGeneration(1, activeFilter);
+        assertAdminCheck("{'_source': " + activeFilter + "}", "{'_source': " + previewedFilter + "}", needsAdmin);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            excludes | a     | {}                          | {'a': {'type': 'keyword'}}                                      | true
+            excludes | a     | {}                          | {'b': {'type': 'keyword'}}                                      | false
+            includes | a     | {}                          | {'b': {'type': 'keyword'}}                                      | true
+            includes | a     | {}                          | {'a': {'type': 'keyword'}}                                      | false
+            excludes | a     | {'a': {'type': 'keyword'}}  | {}                                                              | false
+            excludes | a     | {'a': {'type': 'text'}}     | {'a': {'type': 'text'}, 'b': {'type': 'long'}}                  | false
+            excludes | a     | {'a': {'type': 'text'}}     | {'a': {'type': 'keyword'}}                                      | true
+            excludes | a     | {'a': {'type': 'text'}}     | {'a': {'type': 'text', 'fields': {'raw': {'type': 'keyword'}}}} | true
+            excludes | a     | {'a': {'type': 'text'}}     | {'a': {'type': 'text', 'copy_to': 'b'}, 'b': {'type': 'text'}}  | true
+            excludes | a.lat | {}                          | {'a': {'type': 'geo_point'}}                                    | true
+            """)
+    void needsAnAdminIfItIndexesMoreOfAHiddenField(
+            String filterKey, String pattern, String activeProperties, String previewedProperties, boolean needsAdmin) {
+        String prefix = "{'_source': {'" + filterKey + "': ['" + pattern + "']}, 'properties': ";
+        assertAdminCheck(prefix + activeProperties + "}", prefix + previewedProperties + "}", needsAdmin);
+    }
+
+    private static void assertAdminCheck(String activeMappings, String previewedMappings, boolean needsAdmin) {
+        Generation active = createGeneration(1, activeMappings);
         IndexMetadata index = new IndexMetadata(
-                1, "items", List.of(active, createGeneration(2, previewedFilter)), Map.of("eu", 1), null);
+                1, "items", List.of(active, createGeneration(2, previewedMappings)), Map.of("eu", 1), null);
         Catalog catalog =
                 new Catalog(1, History.EMPTY, new Topology("eu", List.of()), List.of(index), Settings.DEFAULTS);
         ReadSession session = (ReadSession) Proxy.newProxyInstance(
@@ -44,9 +67,9 @@ class GenerationPreviewTest {
         assertThat(checkedFeatures).hasSize(needsAdmin ? 1 : 0);
     }
 
-    private static Generation createGeneration(int number, String sourceFilter) {
-        Layout layout = Layouts.parseLayout(
-                SearchFixture.parseJson("{'mappings': {'_source': " + sourceFilter + "}}"), null, Settings.DEFAULTS);
+    private static Generation createGeneration(int number, String mappings) {
+        Layout layout =
+                Layouts.parseLayout(SearchFixture.parseJson("{'mappings': " + mappings + "}"), null, Settings.DEFAULTS);
         return new Generation(
                 number,
                 1,

@@ -14,6 +14,7 @@ import dev.tidemark.home.api.RebuildStatus.RegionProgress;
 import dev.tidemark.home.api.RebuildStatus.State;
 import dev.tidemark.home.catalog.CatalogEditor;
 import dev.tidemark.home.flow.CommitTimeline;
+import dev.tidemark.home.write.SourceErrorRedaction;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -157,7 +158,11 @@ final class RebuildMonitor {
                 .map(RegionProgress::state)
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
-        return new RebuildStatus(rebuild.generation(), state, rebuild.error(), progress);
+        String error = rebuild.error();
+        if (error != null && error.startsWith("document [") && SourceErrorRedaction.isRequired(index)) {
+            error = SourceErrorRedaction.redactReason(error);
+        }
+        return new RebuildStatus(rebuild.generation(), state, error, progress);
     }
 
     private RegionProgress describeProgress(IndexMetadata index, String region) {

@@ -21,12 +21,17 @@ final class IndexRules {
 
     record Update(BytesRef baseSource, BytesRef patch) {}
 
+    /** The errors of the source parser, which quote keys and values. */
+    private static final List<String> QUOTING_ERROR_TYPES =
+            List.of("mapper_parsing_exception", Schema.STRICT_ERROR_TYPE);
+
     private final long indexId;
     private final DeletedIdPolicy deletedIdPolicy;
     private final List<SchemaRule> rules;
     private final long newestGenerationSeqNo;
     private final long maxDocumentBytes;
     private final int maxNestingDepth;
+    private final boolean hidesFields;
 
     IndexRules(IndexMetadata index, Settings settings, boolean relaxesStrict) {
         indexId = index.id();
@@ -44,6 +49,7 @@ final class IndexRules {
                 .orElseThrow();
         maxDocumentBytes = settings.get(CoreSettings.MAX_DOCUMENT_BYTES);
         maxNestingDepth = settings.get(CoreSettings.MAX_NESTING_DEPTH);
+        hidesFields = SourceErrorRedaction.isRequired(index);
     }
 
     long getIndexId() {
@@ -67,12 +73,24 @@ final class IndexRules {
         // A source that is newer than every generation has passed all of them, and a top-level member is valid or not
         // by itself. A member that was merged, such as a geo point, depends on both sides.
         byte[] changedMembers = base.seqNo() <= newestGenerationSeqNo || merged.nested() ? merged.source() : patch;
-        return validateMembers(
-                id,
-                merged.source(),
-                changedMembers,
-                new Update(new BytesRef(Objects.requireNonNull(base.source())), new BytesRef(patch)),
-                checks);
+        Update update = new Update(new BytesRef(Objects.requireNonNull(base.source())), new BytesRef(patch));
+        try {
+            return validateMembers(id, merged.source(), changedMembers, update, checks);
+        } catch (ApiException e) {
+            if (!hidesFields || !QUOTING_ERROR_TYPES.contains(e.getType()) || isCausedByPatch(e, id, patch, checks)) {
+                throw e;
+            }
+            throw new ApiException(e.getStatus(), e.getType(), SourceErrorRedaction.redactReason(e.getReason()));
+        }
+    }
+
+    private boolean isCausedByPatch(ApiException failure, String id, byte[] patch, SourceChecks checks) {
+        try {
+            validateSource(id, patch, checks);
+            return false;
+        } catch (ApiException e) {
+            return e.getReason().equals(failure.getReason());
+        }
     }
 
     /** A saved document that exceeds the limits of a new one stays updatable, so that a listing can be marked as sold. */

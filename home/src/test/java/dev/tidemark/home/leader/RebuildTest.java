@@ -120,6 +120,31 @@ class RebuildTest {
     }
 
     @Test
+    void quotesNoStoredValueOfAnIndexThatHidesFields() {
+        beginRebuild("{'mappings':{'_source':{'excludes':['phone']}}}");
+        List.of("us", "eu", "us", "eu").forEach(this::reportReady);
+        home.write(createIndexWrite("a", "{'phone':'secret'}"));
+        beginRebuild("{'mappings':{'properties':{'phone':{'type':'long'}}}}");
+
+        assertThat(String.valueOf(home.write(Writes.createUpdate("a", "{'doc':{'other':1}}"))
+                        .getFirst()
+                        .error()))
+                .contains("field [phone]")
+                .doesNotContain("secret");
+        assertThat(String.valueOf(home.write(Writes.createUpdate("a", "{'doc':{'phone':'patched'}}"))
+                        .getFirst()
+                        .error()))
+                .contains("patched");
+
+        String error =
+                "document [a] cannot be indexed: failed to parse field [phone] of type [long] in document: secret";
+        reportRegion("eu", (shard, _) -> createBackfillingReplica(shard, 1, error));
+        assertThat(getStatus().error())
+                .contains("document [a]", "field [phone]")
+                .doesNotContain("secret");
+    }
+
+    @Test
     void waitsForManualCutover() {
         beginRebuild("{'cutover':'manual','source':'home'}");
         List.of("us", "eu").forEach(this::reportReady);

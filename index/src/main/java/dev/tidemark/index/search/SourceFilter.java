@@ -6,6 +6,7 @@ import dev.tidemark.core.JsonObjectReader;
 import dev.tidemark.core.mapping.Schema;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -77,6 +78,15 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
                             ? source
                             : new BytesRef(filterSource(BytesRef.deepCopyOf(source).bytes, schema, deadlineCheck)));
         }
+    }
+
+    /** Returns whether the {@code _source} patterns of {@code schema} omit a scalar at {@code path}. */
+    public static boolean hidesPath(Schema schema, String path) {
+        StringBuilder key = new StringBuilder(path).append('.');
+        Predicate<List<String>> matches = patterns ->
+                PathMatcher.compilePatterns(patterns).enterKey(key, 0, () -> {}).matched();
+        return matches.test(schema.getSourceExcludes())
+                || !(schema.getSourceIncludes().isEmpty() || matches.test(schema.getSourceIncludes()));
     }
 
     private boolean hasPatterns() {
