@@ -20,6 +20,7 @@ SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parents[2]
 BUG_LIST_PATH = PROJECT_DIRECTORY / "journal/bugs/README.md"
 SCRIPT_PATTERN = re.compile(r"`([^`]+)`")
+RELEASE_PATTERN = re.compile(r"TIDEMARK_PREVIOUS_HOME \(([\d.]+)\)")
 CORES_PER_JOB = 5
 # Without the optimizing compiler, a short-lived cluster needs far less CPU.
 DEFAULT_JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=6"
@@ -39,6 +40,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_PER_JOB))
     parser.add_argument("--first-port", type=int, default=5000, help="each job takes 400 ports from here on")
     parser.add_argument("--output-directory", type=Path, help="receives each script's log")
+    parser.add_argument(
+        "--release", nargs=2, action="append", default=[], metavar=("VERSION", "DIRECTORY"), help="a built release"
+    )
     return parser.parse_args()
 
 
@@ -77,7 +81,12 @@ def run_script(name: str, is_failure_expected: bool, arguments: argparse.Namespa
     command = ["taskset", "--cpu-list", ",".join(map(str, cores[job_index % len(cores) :: arguments.jobs]))]
     command += ["timeout", "--foreground", "--kill-after=90", "900"]
     stem, *options = name.split()
-    command += [sys.executable, "-u", str(SCRIPT_DIRECTORY / f"{stem}.py"), *options]
+    script_path = SCRIPT_DIRECTORY / f"{stem}.py"
+    required_versions = RELEASE_PATTERN.findall(script_path.read_text())
+    environment |= {
+        "TIDEMARK_PREVIOUS_HOME": path for version, path in arguments.release if version in required_versions
+    }
+    command += [sys.executable, "-u", str(script_path), *options]
     command += ["--control"] if arguments.control else []
     log_path = arguments.output_directory / f"{name}.log"
     start_time = time.monotonic()

@@ -1,7 +1,7 @@
 """A cluster whose replicas an earlier release has stopped with a saved record serves that record after the upgrade (WR-19).
 
 The earlier release saves a document with an id of 40,000 bytes, which fails its replicas, and then one for an analyzer with
-18,000 filters, which halts its index nodes. Needs TIDEMARK_PREVIOUS_HOME. --control uses 20,000 bytes and 20 filters.
+18,000 filters, which halts its index nodes. Needs TIDEMARK_PREVIOUS_HOME (0.2.0). --control uses 20,000 bytes and 20 filters.
 """
 
 import json

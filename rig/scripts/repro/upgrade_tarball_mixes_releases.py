@@ -1,6 +1,6 @@
 """The install command of docs/deployment.md, used for the upgrade from 0.1.0, leaves both releases' jars (OP-17, OP-23).
 
-Needs the tarball of each release in cli/target of TIDEMARK_HOME and of TIDEMARK_PREVIOUS_HOME:
+Needs the tarball of each release in cli/target of TIDEMARK_HOME and of TIDEMARK_PREVIOUS_HOME (0.1.0):
 mvn -q verify -Dmaven.test.skip=true. Which jar is loaded depends on the file system's directory order.
 """
 
