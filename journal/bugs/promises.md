@@ -232,7 +232,7 @@ This list is frozen: a later, weaker document does not remove a promise. Numbers
 | BR-12 | A lasting search overload or a nearly full disk pauses a rebuild indefinitely; one unfit document fails it; writes must fit both mappings; a cutover ends all scrolls. | `docs/architecture.md#threads`, `docs/outages.md`, `docs/rebuilds.md`, `docs/search.md#point-in-time` |
 | BR-12 | Writes stop with one of three log nodes dead and another rebooted; one saturated region throttles all writers; moving home is manual. | `docs/guarantees.md#what-stops-service`, `docs/backup.md` |
 
-## Where the documents contradict each other
+## Where the documents of 0.2.0 contradicted each other
 | one statement | the other |
 | --- | --- |
 | A result with `_seq_no` is saved (`docs/guarantees.md`, `API.md`). | A `noop` under `skip_writes_to_deleted` has a `_seq_no`, and "nothing is saved" (`docs/writes.md`). |
