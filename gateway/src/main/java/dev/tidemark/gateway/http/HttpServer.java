@@ -29,6 +29,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,10 @@ public final class HttpServer implements AutoCloseable {
 
     /** An overloaded I/O thread would accept connections so late that their clients have already given up. */
     private final EventLoopGroup acceptorThread;
+
+    /** Has a thread of its own, so that no request can delay the revocation of a key. */
+    private final ScheduledExecutorService keyReloader = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("api-key-reloader").daemon().factory());
 
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final int maxConnectionCount;
@@ -95,8 +101,8 @@ public final class HttpServer implements AutoCloseable {
         acceptorThread = Sockets.createEventLoopGroup("http-acceptor", 1);
         port = bindSocket(address);
         if (sslContext != null) {
-            ioThreads.scheduleWithFixedDelay(
-                    () -> workers.execute(accessControl::reloadKeys),
+            var _ = keyReloader.scheduleWithFixedDelay(
+                    accessControl::reloadKeys,
                     KEY_RELOAD_INTERVAL_SECONDS,
                     KEY_RELOAD_INTERVAL_SECONDS,
                     TimeUnit.SECONDS);
@@ -171,6 +177,7 @@ public final class HttpServer implements AutoCloseable {
                         channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.Event.CLOSE_IF_IDLE));
             }
         }
+        keyReloader.shutdown();
         ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

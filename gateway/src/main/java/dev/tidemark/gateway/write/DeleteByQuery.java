@@ -85,6 +85,13 @@ final class DeleteByQuery {
         indexName = request.getIndexName();
         snapshot = reads.createSnapshotSearch(indexName, options.timeout().plus(KEEP_ALIVE_MARGIN));
         ObjectNode json = request.parseBodyObject();
+        String maxDocs = request.getParameters().get("max_docs");
+        if (maxDocs != null
+                && json.has("max_docs")
+                && !json.get("max_docs").asString("").equals(maxDocs)) {
+            throw ApiException.illegalArgument(
+                    "[max_docs] is " + maxDocs + " in the URL, but " + json.get("max_docs") + " in the body");
+        }
         for (String name : List.of(
                 "conflicts",
                 "max_docs",

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
 import javax.net.SocketFactory;
@@ -46,6 +47,7 @@ class HttpSecurityTest {
     private final Map<String, String> settings = new HashMap<>();
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private SocketFactory sockets = SocketFactory.getDefault();
+    private Executor workers = ForkJoinPool.commonPool();
     private HttpServer server;
     private final CompletableFuture<Void> waitingReadStarted = new CompletableFuture<>();
     private final CompletableFuture<RestResponse> waitingReadResponse = new CompletableFuture<>();
@@ -149,6 +151,17 @@ class HttpSecurityTest {
             assertThat(connection.readResponse().status()).isEqualTo(401);
             assertThat(connection.awaitEndOfStream()).isTrue();
         }
+    }
+
+    @Test
+    void revokesAKeyWhileNoWorkerIsFree() throws IOException {
+        workers = _ -> {};
+        startSecureServer();
+        Files.writeString(directory.resolve("api-keys.txt"), ApiKeys.formatLine("new", Access.READ, "new-key"));
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> execute("POST /_write", "Authorization: Bearer write-key")
+                                .status()
+                        == 401);
     }
 
     @Test
@@ -266,7 +279,7 @@ class HttpSecurityTest {
                 routes,
                 new Settings(settings),
                 HeapBudget.computeBudget(List.of(Role.GATEWAY)),
-                ForkJoinPool.commonPool(),
+                workers,
                 metrics);
     }
 

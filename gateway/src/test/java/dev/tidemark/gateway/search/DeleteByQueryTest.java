@@ -72,6 +72,18 @@ class DeleteByQueryTest {
     }
 
     @Test
+    void refusesTwoDifferentLimits() throws IOException {
+        String body = "{'max_docs': 1, 'query': {'match_all': {}}}";
+        assertThat(server.sendPost(Access.WRITE, "/items/_delete_by_query?max_docs=50", body)
+                        .status())
+                .isEqualTo(400);
+        assertThat(server.sendPost(Access.WRITE, "/items/_delete_by_query?max_docs=1", body)
+                        .status())
+                .isEqualTo(200);
+        assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT - 1);
+    }
+
+    @Test
     void stopsWhenItLosesItsSnapshot() throws IOException {
         server.deleteHook = index.fixture::closeLastPoint;
         RawConnection.Response response = deleteMatches("{'match_all': {}}");

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -91,6 +92,16 @@ class SortValuesTest {
                         .isEqualTo(fixture.executeSearch("{'size': 200, " + sort + "}")
                                 .findValuesAsString("_id"));
             }
+        }
+    }
+
+    @Test
+    void readsAQuotedMissingDateAsMilliseconds() throws IOException {
+        try (SmallIndex dates = new SmallIndex("", "'created': {'type': 'date', 'format': 'epoch_second'}", "{}")) {
+            assertThat(dates.executeSearch("{'sort': {'created': {'missing': '1700000000000'}}}")
+                            .at("/hits/hits/0/sort/0")
+                            .asLong())
+                    .isEqualTo(1_700_000_000_000L);
         }
     }
 }

@@ -7,6 +7,7 @@ import dev.tidemark.core.mapping.FieldMapping;
 import dev.tidemark.core.mapping.GeoPoint;
 import dev.tidemark.core.mapping.GeoPointMapping;
 import dev.tidemark.core.mapping.NumericMapping;
+import dev.tidemark.core.mapping.NumericType;
 import dev.tidemark.core.mapping.Schema;
 import dev.tidemark.core.mapping.SortKey;
 import dev.tidemark.core.mapping.StoredDocuments;
@@ -106,7 +107,7 @@ public final class SortParser {
                     numeric.field(),
                     descending,
                     mode,
-                    customMissing ? (Long) numeric.parseValue(options.getNode("missing")) : numeric.missingValue());
+                    customMissing ? parseMissingValue(numeric, options.getNode("missing")) : numeric.missingValue());
         }
         if (mode != Mode.MIN && mode != Mode.MAX) {
             throw new ApiException(
@@ -120,6 +121,14 @@ public final class SortParser {
                         mode == Mode.MAX,
                         TermColumn.encodeTerm(new BytesRef(missing)))
                 : column;
+    }
+
+    /** For a date, a number is in milliseconds whatever the field's format, also if it is quoted. */
+    private static long parseMissingValue(SortColumn.Numeric column, JsonNode missing) {
+        return column.field().getType() == NumericType.DATE
+                        && missing.asLongOpt().isPresent()
+                ? missing.asLong()
+                : (Long) column.parseValue(missing);
     }
 
     private static SortColumn createColumn(SortKey key) {
