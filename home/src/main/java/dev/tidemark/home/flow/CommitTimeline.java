@@ -1,5 +1,7 @@
 package dev.tidemark.home.flow;
 
+import java.util.function.Predicate;
+
 /**
  * Remembers when recent positions were applied on this log node, and the total write cost up to each. Every log node
  * keeps one, so that a new leader can measure backlogs at once. Thread-safe.
@@ -64,19 +66,21 @@ public final class CommitTimeline {
 
     /** Returns the cost of the records that were applied at or after {@code nanoTime}. */
     public synchronized long getCostSince(long nanoTime) {
-        long index = endIndex - 1;
-        while (index > startIndex && getSample(index).nanoTime() - nanoTime >= 0) {
-            index--;
-        }
+        long index = Math.max(startIndex, findFirstSample(sample -> sample.nanoTime() - nanoTime >= 0) - 1);
         return getSample(endIndex - 1).totalCost() - getSample(index).totalCost();
     }
 
     private long findSampleAfter(long seqNo) {
+        return findFirstSample(sample -> sample.seqNo() > seqNo);
+    }
+
+    /** Returns {@code endIndex} if no sample matches. Every sample after a matching one must match. */
+    private long findFirstSample(Predicate<Sample> condition) {
         long low = startIndex;
         long high = endIndex;
         while (low < high) {
             long middle = (low + high) >>> 1;
-            if (getSample(middle).seqNo() > seqNo) {
+            if (condition.test(getSample(middle))) {
                 high = middle;
             } else {
                 low = middle + 1;

@@ -5,8 +5,11 @@ import dev.tidemark.core.config.Settings;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.home.config.HomeSettings;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +24,9 @@ public final class FlowControl {
     private static final double BURST_SECONDS = 0.1;
     private static final double AVERAGING_SECONDS = 2;
 
+    /** The write rate before a term is also measured this much earlier, because nothing commits during an election. */
+    private static final Duration ELECTION_DURATION = Duration.ofSeconds(3);
+
     private static final Duration MIN_ADMISSION_DELAY = Duration.ofMillis(1);
     private static final Duration MAX_ADMISSION_DELAY = Duration.ofMillis(20);
 
@@ -32,6 +38,11 @@ public final class FlowControl {
     private final double initialRate;
     private final long startNanos;
     private final Map<String, RegionRateLimit> regionLimits = new LinkedHashMap<>();
+
+    /** By region and node. */
+    private final Map<String, Map<String, RegionRateLimit>> secondCopyLimits = new LinkedHashMap<>();
+
+    private final Set<String> unreportedRegions = new HashSet<>();
 
     private double availableCost;
     private double refillTime;
@@ -45,7 +56,8 @@ public final class FlowControl {
         minimumRate = settings.get(HomeSettings.MIN_WRITE_RATE);
         tickInterval = settings.get(CoreSettings.TICK_INTERVAL).toNanos() / NANOS_PER_SECOND;
         startNanos = loop.getNanoTime();
-        initialRate = measureWriteRate(startNanos);
+        initialRate =
+                Math.max(measureWriteRate(startNanos), measureWriteRate(startNanos - ELECTION_DURATION.toNanos()));
     }
 
     /** Returns the cost, in writes, of a record that is as much work to index as {@code weightedBytes} of plain text. */
@@ -53,24 +65,42 @@ public final class FlowControl {
         return Math.max(1, (double) weightedBytes / BYTES_PER_WRITE);
     }
 
+    /** Keeps the previous term's write rate until all {@code regions} have reported, or for two report timeouts. */
+    public void expectReports(Collection<String> regions) {
+        unreportedRegions.addAll(regions);
+    }
+
     /**
      * Takes a region's report.
      *
      * @param syncedSeqNo the position that its link has delivered and a relay has synced
      * @param appliedSeqNo the position that every one of its live shards has applied
+     * @param secondCopySeqNos by node, the position that it has applied of the shards that depend on it for a second copy
      */
-    public void updateRegion(String region, long syncedSeqNo, long appliedSeqNo) {
-        RegionRateLimit limit = regionLimits.computeIfAbsent(
-                region, _ -> new RegionRateLimit(tickInterval, reportTimeout, minimumRate, initialRate));
+    public void updateRegion(String region, long syncedSeqNo, long appliedSeqNo, Map<String, Long> secondCopySeqNos) {
+        unreportedRegions.remove(region);
+        double writeRate = measureWriteRate(loop.getNanoTime());
+        RegionRateLimit limit = regionLimits.computeIfAbsent(region, _ -> createLimit(writeRate));
         RegionRateLimit.State previous = limit.getState(getTime());
-        limit.updateProgress(
-                measureProgress(Math.min(syncedSeqNo, appliedSeqNo)), measureWriteRate(loop.getNanoTime()));
+        limit.updateProgress(measureProgress(Math.min(syncedSeqNo, appliedSeqNo)), writeRate);
         RegionRateLimit.State state = limit.getState(getTime());
         if (state != previous
                 && (state == RegionRateLimit.State.IMPAIRED || previous == RegionRateLimit.State.IMPAIRED)) {
             LOG.info("flow control: region {} changed from {} to {}", region, previous, state);
         }
+        Map<String, RegionRateLimit> limitsByNode =
+                secondCopyLimits.computeIfAbsent(region, _ -> new LinkedHashMap<>());
+        limitsByNode.keySet().retainAll(secondCopySeqNos.keySet());
+        secondCopySeqNos.forEach((node, seqNo) -> limitsByNode
+                .computeIfAbsent(node, _ -> createLimit(writeRate))
+                .updateProgress(measureProgress(seqNo), writeRate));
         refillBudget();
+    }
+
+    private RegionRateLimit createLimit(double writeRate) {
+        boolean includesElection = getTime() < RegionRateLimit.TREND_WINDOW_SECONDS;
+        return new RegionRateLimit(
+                tickInterval, reportTimeout, minimumRate, includesElection ? initialRate : writeRate);
     }
 
     /** Returns the current limit in writes per second, or infinity. Thread-safe. */
@@ -121,9 +151,19 @@ public final class FlowControl {
 
     private void refillBudget() {
         double time = getTime();
-        double limit = Double.POSITIVE_INFINITY;
+        double limit = unreportedRegions.isEmpty()
+                ? Double.POSITIVE_INFINITY
+                : RegionRateLimit.computeSilenceLimit(time, reportTimeout, initialRate);
         for (RegionRateLimit regionLimit : regionLimits.values()) {
             limit = Math.min(limit, regionLimit.getLimit(time));
+        }
+        // The read point cannot move back to a second copy. But one with a fault delays no read, so it limits nothing.
+        for (Map<String, RegionRateLimit> limitsByNode : secondCopyLimits.values()) {
+            for (RegionRateLimit copyLimit : limitsByNode.values()) {
+                if (copyLimit.getState(time).isBacklogBounded()) {
+                    limit = Math.min(limit, copyLimit.getLimit(time));
+                }
+            }
         }
 
         double rate = Math.max(limit, minimumRate);

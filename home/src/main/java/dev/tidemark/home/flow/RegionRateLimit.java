@@ -1,7 +1,7 @@
 package dev.tidemark.home.flow;
 
 /**
- * Derives the write rate that one region permits from its reports. {@link #selectState} has every transition, and
+ * Derives the write rate that one region, or the second copies on one of its nodes, permit. {@link #selectState} has every transition, and
  * {@link #computeLimit} the limit in each state. Rates are in write cost per second, and times in seconds. See
  * journal/flow-control.md. Not thread-safe.
  */
@@ -15,10 +15,20 @@ final class RegionRateLimit {
     /** The limit would bring the backlog to its target in this time. */
     private static final double CORRECTION_SECONDS = 0.6;
 
-    /** A region's capacity starts at this multiple of the minimum rate, and decays to it while it is unused. */
-    private static final double UNMEASURED_CAPACITY_RATIO = 2.5;
+    /** Beyond this age and a tick interval, the latest sample of the drain rate replaces a higher capacity. */
+    private static final double QUEUED_AGE_SECONDS = 0.5;
+
+    /** The least duration of a sample. A region has stalled after twice the last sample's duration without an advance. */
+    private static final double SAMPLE_SECONDS = 0.5;
+
+    /**
+     * A region's capacity starts at this multiple of the minimum rate, and decays to it while it is unused. A region
+     * that drains only the minimum rate must drain the resulting window within 3 s.
+     */
+    private static final double UNMEASURED_CAPACITY_RATIO = 1.5;
 
     private static final double CAPACITY_DECAY_SECONDS = 90;
+
     private static final double DRAIN_WINDOW_SECONDS = 1.5;
 
     /** The baseline rate is an average over this time, and a recovering region's speed is compared over two of them. */
@@ -27,26 +37,32 @@ final class RegionRateLimit {
     /** The least ratio of the limit to the drain rate. The remainder reduces the backlog. */
     private static final double MIN_LIMIT_RATIO = 0.65;
 
-    /** A region that drains less than this part of its baseline rate has a fault. */
+    /** Writes are not held below this part of the baseline rate for a backlog of over {@link #MAX_DRAIN_SECONDS}. */
     private static final double IMPAIRED_RATIO = 0.5;
+
+    private static final double MAX_DRAIN_SECONDS = 60;
 
     /** Two rates within this ratio count as equal. */
     private static final double RATE_TOLERANCE_RATIO = 1.1;
 
-    /** An impaired region's limit gains its baseline rate in this time, and grows quadratically. */
+    /** An impaired or recovering region's limit gains its baseline rate in this time, and grows quadratically. */
     private static final double IMPAIRED_GROWTH_SECONDS = 30;
 
     enum State {
-        /** The region sends no reports, and does not limit writes. */
+        /** The region sends no reports. It does not lower the write rate, and soon does not limit it. */
         UNREACHABLE,
-        /** The region has returned with a backlog, and does not limit writes unless it would never catch up. */
+        /** The region has returned with a backlog. Only additional load waits, unless it would never catch up. */
         RECOVERING,
         /** The region keeps up. The rate can rise to about three times the highest that it has recently drained. */
         CURRENT,
         /** The region has a standing queue. The limit follows its drain rate. */
         SATURATED,
-        /** The region has stalled or become far slower, which slower writes would not repair. Only additional load waits. */
-        IMPAIRED
+        /** The region has stalled or is slower than the minimum rate, so no limit bounds its lag. Only additional load waits. */
+        IMPAIRED;
+
+        boolean isBacklogBounded() {
+            return this == CURRENT || this == SATURATED;
+        }
     }
 
     /**
@@ -65,6 +81,7 @@ final class RegionRateLimit {
     private final double minimumRate;
     private DrainHistory history = new DrainHistory();
     private Progress latest = new Progress(Double.NEGATIVE_INFINITY, 0, 0, 0, 0);
+    private double latestWriteRate;
     private State state = State.UNREACHABLE;
     private double stateStartTime;
     private double limit = Double.POSITIVE_INFINITY;
@@ -75,7 +92,7 @@ final class RegionRateLimit {
     /** The write rate at the end of the last trend window throughout which the region was current. */
     private double baselineRate;
 
-    /** Home always admits {@code minimumRate}, and committed {@code initialRate} before this leader's term. */
+    /** Home always admits {@code minimumRate}, and committed {@code initialRate} before the first report. */
     RegionRateLimit(double tickInterval, double reportTimeout, double minimumRate, double initialRate) {
         this.tickInterval = tickInterval;
         this.reportTimeout = reportTimeout;
@@ -90,7 +107,14 @@ final class RegionRateLimit {
 
     /** Returns the limit as of the last report, which may be infinite or below the minimum rate. */
     double getLimit(double time) {
-        return getState(time) == State.UNREACHABLE ? Double.POSITIVE_INFINITY : limit;
+        return getState(time) == State.UNREACHABLE
+                ? Math.max(limit, computeSilenceLimit(time - latest.time(), reportTimeout, latestWriteRate))
+                : limit;
+    }
+
+    /** Reports are also late on a congested link and after an election, so the write rate is kept for a second timeout. */
+    static double computeSilenceLimit(double silenceSeconds, double reportTimeout, double writeRate) {
+        return silenceSeconds > 2 * reportTimeout ? Double.POSITIVE_INFINITY : RATE_TOLERANCE_RATIO * writeRate;
     }
 
     /** {@code writeRate} is the rate at which home has committed during the last trend window. */
@@ -103,14 +127,18 @@ final class RegionRateLimit {
         if (returned) {
             history = new DrainHistory();
             enterState(State.RECOVERING, time);
+            if (Double.isFinite(latest.time())) {
+                setBaselineRate(writeRate);
+            }
         }
-        if (returned || progress.backlogCost() == 0 || progress.drainedCost() > latest.drainedCost()) {
+        if (returned || progress.backlogCost() == 0 || progress.drainedCost() > history.getDrainedCost()) {
             history.addAdvance(time, progress.drainedCost());
             history.discardBefore(time - 2 * TREND_WINDOW_SECONDS);
         }
         latest = progress;
+        latestWriteRate = writeRate;
         double drainRate = history.computeRate(time - DRAIN_WINDOW_SECONDS, time);
-        State next = selectState(drainRate, writeRate);
+        State next = selectState(writeRate);
         if (next != state) {
             enterState(next, time);
         }
@@ -118,20 +146,35 @@ final class RegionRateLimit {
         limit = computeLimit(drainRate);
     }
 
-    private State selectState(double drainRate, double writeRate) {
+    private State selectState(double writeRate) {
         if (latest.backlogAgeSeconds() <= SATURATED_AGE_SECONDS + tickInterval) {
             return State.CURRENT;
         }
-        double impairedRate = IMPAIRED_RATIO * baselineRate;
-        return switch (state) {
-            case CURRENT, SATURATED -> drainRate < impairedRate ? State.IMPAIRED : State.SATURATED;
-            // The drain rate is too low while its window contains the end of a stall.
-            case IMPAIRED ->
-                Math.min(drainRate, computePreviousRate(DRAIN_WINDOW_SECONDS)) < impairedRate
-                        ? State.IMPAIRED
-                        : State.SATURATED;
-            case UNREACHABLE, RECOVERING -> needsLimitToCatchUp(writeRate) ? State.SATURATED : State.RECOVERING;
-        };
+        DrainHistory.Interval sample = history.getLastInterval(SAMPLE_SECONDS);
+        boolean stalled = latest.time() - sample.endTime() > 2 * Math.max(SAMPLE_SECONDS, sample.getSeconds());
+        if (state == State.CURRENT) {
+            return stalled || isBelowMinimumRate(sample.getRate()) ? State.IMPAIRED : State.SATURATED;
+        }
+        if (state == State.SATURATED) {
+            // One low sample must not release the writers of a region that is little faster than the minimum rate.
+            double trendSeconds = Math.min(TREND_WINDOW_SECONDS, SAMPLE_SECONDS + getStateSeconds());
+            double drainRate = Math.max(
+                    sample.getRate(), history.getLastInterval(trendSeconds).getRate());
+            return isBelowMinimumRate(stalled ? 0 : drainRate) ? State.IMPAIRED : State.SATURATED;
+        }
+        // A sample that began before this state contains the outage, and says nothing about the present speed.
+        if (stalled || sample.startTime() < stateStartTime || sample.getSeconds() < SAMPLE_SECONDS) {
+            return state;
+        }
+        boolean skipsTrend = state == State.IMPAIRED || latest.backlogCost() <= sample.getRate() * TREND_WINDOW_SECONDS;
+        boolean limited = skipsTrend ? canCatchUpUnderLimit(sample.getRate()) : needsLimitToCatchUp(writeRate);
+        return limited ? State.SATURATED : state;
+    }
+
+    /** A small backlog does not count, because a link that has just lost packets delivers less than it can. */
+    private boolean isBelowMinimumRate(double drainRate) {
+        return drainRate <= RATE_TOLERANCE_RATIO * minimumRate
+                && latest.backlogCost() > minimumRate * TREND_WINDOW_SECONDS;
     }
 
     /** A restarted process is slow at first, and needs no limit as long as compiling its code makes it faster. */
@@ -140,13 +183,24 @@ final class RegionRateLimit {
         return getStateSeconds() >= 2 * TREND_WINDOW_SECONDS
                 && drainRate <= writeRate
                 && drainRate <= RATE_TOLERANCE_RATIO * computePreviousRate(TREND_WINDOW_SECONDS)
-                && drainRate >= Math.max(minimumRate, IMPAIRED_RATIO * baselineRate);
+                && canCatchUpUnderLimit(drainRate);
+    }
+
+    /** Returns whether a limit would end the backlog, without holding back most of the writes for minutes. */
+    private boolean canCatchUpUnderLimit(double drainRate) {
+        return drainRate > RATE_TOLERANCE_RATIO * minimumRate
+                && (drainRate >= IMPAIRED_RATIO * baselineRate
+                        || latest.backlogCost() <= drainRate * MAX_DRAIN_SECONDS);
     }
 
     private void updateEstimates(double drainRate, double writeRate, double elapsed) {
         if (state == State.SATURATED) {
             // Only a region with a standing queue drains at its capacity; a current one drains at the write rate.
             capacity += (drainRate - capacity) * Math.min(1, elapsed / DRAIN_WINDOW_SECONDS);
+            // A later stall must not restore a baseline that the region has failed to keep up with.
+            if (drainRate > minimumRate) {
+                setBaselineRate(Math.min(baselineRate, latest.drainedWriteRate()));
+            }
             return;
         }
         double currentSeconds = state == State.CURRENT ? getStateSeconds() : 0;
@@ -154,24 +208,35 @@ final class RegionRateLimit {
         // A backlog also ends when its shard starts a backfill, which looks like a very high drain rate.
         capacity =
                 Math.max(capacity, currentSeconds >= DRAIN_WINDOW_SECONDS ? drainRate : Math.min(drainRate, writeRate));
+        if (state == State.CURRENT && latest.backlogAgeSeconds() > 0) {
+            // A sample follows a rising load sooner. One above the backlog's write rate is the end of a short stall.
+            double sampleRate = history.computeRate(latest.time() - SAMPLE_SECONDS, latest.time());
+            capacity = Math.max(capacity, Math.min(sampleRate, latest.backlogCost() / latest.backlogAgeSeconds()));
+        }
         if (currentSeconds >= TREND_WINDOW_SECONDS) {
             setBaselineRate(latest.drainedWriteRate());
         }
     }
 
     private double computeLimit(double drainRate) {
-        double window = capacity * (TARGET_AGE_SECONDS + tickInterval);
-        double windowLimit = capacity + (window - latest.backlogCost()) / CORRECTION_SECONDS;
+        // The averages follow a loss of speed too late: each second of delay adds several seconds of backlog.
+        DrainHistory.Interval sample = history.getLastInterval(SAMPLE_SECONDS);
+        boolean usesSample = latest.backlogAgeSeconds() > QUEUED_AGE_SECONDS + tickInterval
+                && sample.getSeconds() >= SAMPLE_SECONDS
+                && (state != State.CURRENT || !isBelowMinimumRate(sample.getRate()));
+        double maxRate = usesSample ? sample.getRate() : Double.POSITIVE_INFINITY;
+        double windowRate = Math.min(capacity, maxRate);
+        double window = windowRate * (TARGET_AGE_SECONDS + tickInterval);
+        double backlogLimit = Math.max(
+                windowRate + (window - latest.backlogCost()) / CORRECTION_SECONDS,
+                MIN_LIMIT_RATIO * Math.min(drainRate, maxRate));
         double baselineLimit = RATE_TOLERANCE_RATIO * baselineRate;
         return switch (state) {
-            case UNREACHABLE, RECOVERING -> Double.POSITIVE_INFINITY;
-            case CURRENT, SATURATED ->
+            case UNREACHABLE -> Double.POSITIVE_INFINITY;
+            case CURRENT, SATURATED -> Math.max(backlogLimit, sample.getRate() > baselineLimit ? baselineLimit : 0);
+            case RECOVERING, IMPAIRED ->
                 Math.max(
-                        windowLimit,
-                        Math.max(MIN_LIMIT_RATIO * drainRate, drainRate > baselineLimit ? baselineLimit : 0));
-            case IMPAIRED ->
-                Math.max(
-                        windowLimit,
+                        backlogLimit,
                         baselineLimit + baselineRate * Math.pow(getStateSeconds() / IMPAIRED_GROWTH_SECONDS, 2));
         };
     }
@@ -181,7 +246,7 @@ final class RegionRateLimit {
         return history.computeRate(latest.time() - 2 * windowSeconds, latest.time() - windowSeconds);
     }
 
-    /** The lower bound lets an idle region's stall count as a fault too. */
+    /** The lower bound lets the limit grow for a region that was idle before its fault. */
     private void setBaselineRate(double writeRate) {
         baselineRate = Math.max(writeRate, IMPAIRED_RATIO * minimumRate);
     }

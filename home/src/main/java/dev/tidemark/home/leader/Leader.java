@@ -209,8 +209,11 @@ final class Leader {
                     .ifPresent(next -> catalogService.changeCatalog(_ -> next));
             return;
         }
-        long appliedSeqNo = Math.min(regions.getAppliedSeqNo(region, catalog), regions.updateStandbys(status, catalog));
-        flowControl.updateRegion(region, regions.getSyncedSeqNo(region), appliedSeqNo);
+        flowControl.updateRegion(
+                region,
+                regions.getSyncedSeqNo(region),
+                regions.getAppliedSeqNo(region, catalog),
+                regions.collectSecondCopySeqNos(region, catalog));
         planChange(region, () -> rebuilds.evaluateReport(status, editor))
                 .or(() -> planChange(region, () -> membership.evaluateReport(status, editor)))
                 .ifPresent(next -> catalogService.changeCatalog(_ -> next));

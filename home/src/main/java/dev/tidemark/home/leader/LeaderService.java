@@ -94,7 +94,9 @@ public final class LeaderService {
     /** Starts a term after {@code applied}, all of which the store must show. */
     public void startTerm(LeaderTerm term, AppliedState applied) {
         loop.execute(() -> {
-            leader = new Leader(term, applied, store, timeline);
+            Leader next = new Leader(term, applied, store, timeline);
+            next.getFlowControl().expectReports(applied.catalog().topology().listRegions());
+            leader = next;
             updateFeatures();
         });
     }

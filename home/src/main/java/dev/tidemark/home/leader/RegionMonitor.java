@@ -31,7 +31,6 @@ final class RegionMonitor {
     private final Duration recentReportAge;
     private final Duration unreachableTimeout;
     private final Map<String, Map<String, Report>> reportsByRegion = new HashMap<>();
-    private final Map<String, StandbyTracker> standbysByRegion = new HashMap<>();
 
     RegionMonitor(EventLoop loop) {
         this.loop = loop;
@@ -86,21 +85,31 @@ final class RegionMonitor {
 
     /**
      * Returns the position that every serving shard has applied on its most advanced replica, so that one slow or
-     * paused replica does not count. Neither does a shard that is being backfilled, or has no live replica.
+     * paused replica does not count. Neither does a shard that is being backfilled, is opening, or has no live replica.
      */
     long getAppliedSeqNo(String region, Catalog catalog) {
         return collectShardPositions(region, catalog).values().stream()
-                .filter(seqNo -> seqNo >= 0)
+                .filter(seqNo -> seqNo > 0)
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
-    /** Updates the region's {@link StandbyTracker}, and returns the position that every second copy in it has applied. */
-    long updateStandbys(RegionStatus status, Catalog catalog) {
-        long pointSeqNo =
-                findNewestStatus(status.region()).orElse(status).point().seqNo();
-        return standbysByRegion
-                .computeIfAbsent(status.region(), _ -> new StandbyTracker(loop))
-                .updatePositions(collectReplicaPositions(status.region(), catalog), pointSeqNo);
+    /**
+     * Returns, by node, the lowest position among its replicas of the shards that have several. A replica behind its
+     * shard's second most advanced one counts with that one's position. An opening or backfilling one does not count.
+     */
+    Map<String, Long> collectSecondCopySeqNos(String region, Catalog catalog) {
+        Map<String, Long> seqNosByNode = new HashMap<>();
+        for (Map<String, Long> positions :
+                collectReplicaPositions(region, catalog).values()) {
+            positions.values().removeIf(seqNo -> seqNo <= 0);
+            positions.values().stream()
+                    .sorted(Comparator.reverseOrder())
+                    .skip(1)
+                    .findFirst()
+                    .ifPresent(secondSeqNo -> positions.forEach(
+                            (node, seqNo) -> seqNosByNode.merge(node, Math.max(seqNo, secondSeqNo), Math::min)));
+        }
+        return seqNosByNode;
     }
 
     RegionReplication describeRegion(String region, Catalog catalog) {

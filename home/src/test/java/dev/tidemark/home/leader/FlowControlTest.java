@@ -31,6 +31,9 @@ class FlowControlTest {
     private static final long STEP_NANOS = 10_000_000;
     private static final int STEPS_PER_SECOND = 100;
 
+    /** Writes are held back for this long before a slower region proves to be below {@code write.min_rate}. */
+    private static final int MAX_DETECTION_DELAY_MS = 1_500;
+
     private final SimulatedHome home = new SimulatedHome(1, Map.of("write.min_rate", "200"));
     private final ShardId shard =
             new ShardId(home.createIndex(INDEX_NAME, "").catalog().seqNo(), 1, 0);
@@ -38,6 +41,8 @@ class FlowControlTest {
     private long oneWayNanos = 125_000_000;
     private double regionCapacity;
     private boolean connected = true;
+    private boolean reporting = true;
+    private List<ReplicaStatus> openingReplicas = List.of();
     private int receivedBatchCount;
     private int appliedBatchCount;
     private double applyBudget;
@@ -174,13 +179,13 @@ class FlowControlTest {
         regionCapacity = 6_000;
         runLoad(3_000, 20);
         maxLatencyMs = 0;
-        regionCapacity = 300;
+        regionCapacity = 150;
         runLoad(3_000, 7);
         regionCapacity = 6_000;
-        // The backlog of 18,900 writes takes 6.3 s at the spare capacity.
+        // The backlog of 19,950 writes takes 6.7 s at the spare capacity.
         runLoad(3_000, 7);
 
-        assertThat(maxLatencyMs).isLessThan(100);
+        assertThat(maxLatencyMs).isLessThan(MAX_DETECTION_DELAY_MS);
         assertThat(getLagMs()).isLessThan(1_000);
     }
 
@@ -236,7 +241,7 @@ class FlowControlTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {30, 100, 1_000})
+    @ValueSource(ints = {30, 100, 150})
     void doesNotSlowSteadyWritesForAnImpairedRegion(int remainingCapacity) {
         regionCapacity = 6_000;
         runLoad(3_000, 15);
@@ -248,7 +253,7 @@ class FlowControlTest {
         runLoad(3_000, 18);
 
         assertThat(rejectedCount).isZero();
-        assertThat(maxLatencyMs).isLessThan(100);
+        assertThat(maxLatencyMs).isLessThan(MAX_DETECTION_DELAY_MS);
         assertThat(getLagMs()).isLessThan(1_000);
     }
 
@@ -257,7 +262,9 @@ class FlowControlTest {
         regionCapacity = 6_000;
         runLoad(500, 10);
         regionCapacity = 100;
-        runLoad(500, 80);
+        runLoad(500, 30);
+        maxLatencyMs = 0;
+        runLoad(500, 50);
         runLoad(3_000, 5);
 
         assertThat(maxLatencyMs).isLessThan(100);
@@ -292,6 +299,99 @@ class FlowControlTest {
         assertThat(savedCount).isGreaterThan(2_500);
     }
 
+    /** The new leader gets its first report after {@code reportDelaySeconds}. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void keepsLimitingAnOverloadThroughAChangeOfLeader(int reportDelaySeconds) {
+        regionCapacity = 1_500;
+        runLoad(0, 1);
+        runLoad(6_000, 15);
+        home.changeLeader();
+        reporting = false;
+        runLoad(6_000, reportDelaySeconds);
+        reporting = true;
+        runLoad(6_000, 15);
+
+        assertThat(maxLagMs).isLessThan(2_500);
+    }
+
+    @Test
+    void doesNotSlowSteadyWritesAtAChangeOfLeader() {
+        regionCapacity = 6_000;
+        runLoad(3_000, 15);
+        maxLatencyMs = 0;
+        connected = false;
+        home.changeLeader();
+        runLoad(3_000, 5);
+        connected = true;
+        runLoad(3_000, 8);
+
+        assertThat(maxLatencyMs).isLessThan(100);
+        assertThat(getLagMs()).isLessThan(1_000);
+    }
+
+    @Test
+    void keepsLimitingAnOverloadWhileTheShardOfANewIndexOpens() {
+        regionCapacity = 1_500;
+        runLoad(0, 1);
+        runLoad(6_000, 15);
+        ShardId newShard = new ShardId(home.createIndex("empty", "").catalog().seqNo(), 1, 0);
+        openingReplicas =
+                List.of(new ReplicaStatus(newShard, ReplicaStatus.State.FOLLOWING, List.of(), 0, 0, 0, 0, 0, null));
+        runLoad(6_000, 1);
+        openingReplicas = List.of();
+        runLoad(6_000, 15);
+
+        assertThat(maxLagMs).isLessThan(2_500);
+    }
+
+    @Test
+    void keepsLimitingAnOverloadAfterAShortOutage() {
+        regionCapacity = 1_500;
+        runLoad(0, 1);
+        runLoad(3_000, 15);
+        connected = false;
+        runLoad(3_000, 2);
+        connected = true;
+        runLoad(3_000, 20);
+
+        assertThat(maxLagMs).isLessThan(3_000);
+    }
+
+    /** The region can apply little more than {@code write.min_rate}, and has never had a backlog. */
+    @ParameterizedTest
+    @ValueSource(ints = {220, 330})
+    void boundsTheLagOfABurstAfterAPauseOfTheWriters(int capacity) {
+        regionCapacity = capacity;
+        runLoad(200, 25);
+        runLoad(0, 8);
+        for (int request = 0; request < 8; request++) {
+            sendWrites(Collections.nCopies(200, createIndexWrite("a", "{}")), () -> {});
+        }
+        runLoad(200, 20);
+
+        assertThat(maxLagMs).isLessThan(2_500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {900, 1_000, 1_400})
+    void slowsSteadyWritesForARegionThatLosesMostOfTheirRate(int remainingCapacity) {
+        regionCapacity = 6_000;
+        runLoad(3_000, 15);
+        regionCapacity = remainingCapacity;
+        savedCount = 0;
+        runLoad(3_000, 30);
+        assertThat(maxLagMs).isLessThan(3_000);
+        assertThat(savedCount).isGreaterThan(remainingCapacity * 30L * 9 / 10);
+
+        regionCapacity = 6_000;
+        runLoad(3_000, 10);
+        maxLatencyMs = 0;
+        runLoad(3_000, 5);
+        assertThat(maxLatencyMs).isLessThan(100);
+        assertThat(getLagMs()).isLessThan(1_000);
+    }
+
     private void startBulkLoaders(int loaderCount, List<WriteOperation> operations) {
         for (int loader = 0; loader < loaderCount; loader++) {
             sendWrites(operations, () -> startBulkLoaders(1, operations));
@@ -324,7 +424,7 @@ class FlowControlTest {
             advanceRegion();
             maxLagMs = Math.max(maxLagMs, getLagMs());
             reportedSeqNo = step % progressStepCount == 0 ? appliedTickSeqNo : reportedSeqNo;
-            if (connected && step % 7 == 0) {
+            if (connected && reporting && step % 7 == 0) {
                 RegionReport report = createReport();
                 home.simulation.schedule(oneWayNanos, () -> home.send(report));
             }
@@ -358,8 +458,13 @@ class FlowControlTest {
                 ? 0
                 : home.committedBatches.get(receivedBatchCount - 1).lastSeqNo();
         LinkStatus link = new LinkStatus("us-1", "us", List.of(), receivedSeqNo, 0, 0, 0, false);
-        Map<String, List<ReplicaStatus>> replicas =
-                Map.of("eu-1", List.of(createReplica(reportedSeqNo)), "eu-2", List.of(createReplica(0)));
+        Map<String, List<ReplicaStatus>> replicas = Map.of(
+                "eu-1",
+                List.of(createReplica(reportedSeqNo)),
+                "eu-2",
+                List.of(createReplica(0)),
+                "eu-3",
+                openingReplicas);
         return new RegionReport(new RegionStatus("eu", "eu-1", Tick.ZERO, null, Map.of(), link, replicas, List.of()));
     }
 
