@@ -5,30 +5,34 @@
  * higher one back to a majority. A relay may restart with any older register. It then answers only at or above a
  * floor: the lower of home's commit position and the merge of both other registers. The merge also raises the relay's
  * incarnation number on both peers, and a gateway discards a pair of replies in which one shows that the other's relay
- * has restarted.
+ * has restarted. A number must survive every later loss. The merge therefore stores a number only once all three relays
+ * have its predecessor, and ends two above the highest that it found; and home's position counts only after one peer's reply.
  *
  * With WITNESS, a relay that had reached its floor and whose register is not rolled back knows so (RegisterWitness). It
  * may take its floor from one other relay whose register is complete.
  * With MOVES, relay 0 moves between two machines, each with its own disk and witness, after a finished merge. The peers
  * then know a later incarnation number than the witness that it has left. With UNMERGED_MOVE it moves at any time. A
  * witness expires some time after its process has ended, and a relay that has not finished its merge takes home's
- * position only after that time.
+ * position only after that time. It need not wait if a peer knows no later number than its witness, and that witness is
+ * either of a merge, however old, or unexpired. A witness that is not of a merge proves nothing else. An expired witness of
+ * a merge is renewed once the relay has reached its floor and has run for that time.
  *
  * Checked: a read returns no less than any read that finished before it began, and never a tick that the shards have
  * yet to reach.
  *
- * Parameters: TICKS ticks; RESTARTS restarts; ONE_GATEWAY.
- * The rule assumes one disk loss at a time: the previous relay's register
- * has reached its floor, and no round of a read spans two losses. OVERLAPPING_LOSSES and ROUND_SPANS_LOSSES each drop
- * one of these assumptions.
- * An open bug shows with three losses: the incarnation number of an unfinished merge is lost with the only peer that
- * stored it, and is then used twice. MERGED_LOSSES excludes that trace, so that a search can find others.
+ * Parameters: TICKS ticks; RESTARTS restarts; ONE_GATEWAY; ATOMIC_READS.
+ * The rule assumes one disk loss at a time: the previous relay's register has reached its floor. OVERLAPPING_LOSSES drops
+ * that assumption. To save states, no round of a read spans two losses, except with ROUND_SPANS_LOSSES.
+ * ONLY_RELAY_0 restarts no other relay, which allows more restarts.
  *
  * Each flag removes one rule:
  *   NO_FLOOR           a restarted relay answers at once
  *   NO_INCARNATION     gateways ignore incarnation numbers
  *   NO_WRITE_BACK      a read returns the higher of two different replies at once
  *   ONE_PEER_MERGE     the merge reads one peer
+ *   ONE_INCREMENT      the merge ends one above the highest number
+ *   NO_LEVELING        the merge stores the next number although a peer may lack its predecessor
+ *   HOME_WITHOUT_PEER  a relay takes home's position before any peer has replied
  *   STALE_HOME         home's position is read from a lagging follower
  *   ADOPT_HOME         home's position becomes the register's value in place of a floor
  *   NO_WITNESS_CHECK   a relay takes a rolled-back register for proved
@@ -36,6 +40,8 @@
  *   NO_WITNESS_EXPIRY  a witness is valid whatever its age
  *   NO_EXPIRY_WAIT     a relay takes home's position at once
  *   WITNESS_SKIPS_WAIT a relay with a witness takes home's position before a peer has confirmed its incarnation number
+ *   EARLY_RENEWAL      an expired witness is renewed as soon as the relay has reached its floor
+ *   UNMERGED_PROOF     a witness that is not of a merge proves the register current
  */
 #ifndef TICKS
 #define TICKS 1
@@ -135,6 +141,24 @@ first_reply:
   }
 }
 
+/* A whole read in one step. It has fewer states, which allows more restarts. */
+proctype AtomicReads() {
+  byte candidate, first, second;
+  do
+  :: atomic {
+       choose(first, 2); second = (first + 1) % 3; choose(candidate, held_tick);
+       if
+       :: ANSWERS(first, candidate) && ANSWERS(second, candidate) ->
+          candidate = MAX(candidate, MAX(relay[first].tick, relay[second].tick));
+          assert(candidate >= returned_tick);
+          relay[first].tick = candidate; relay[second].tick = candidate; returned_tick = candidate
+       :: else
+       fi;
+       candidate = 0; first = 0; second = 0
+     }
+  od
+}
+
 #if defined(OVERLAPPING_LOSSES)
 #define MAY_RESTART (relay[r].floor != UNKNOWN && spans_restart[0] + spans_restart[1] == 0)
 #elif defined(ROUND_SPANS_LOSSES)
@@ -142,120 +166,180 @@ first_reply:
 #else
 #define MAY_RESTART (relay[r].tick >= relay[r].floor && spans_restart[0] + spans_restart[1] == 0)
 #endif
-#ifdef MERGED_LOSSES
-bool merging[3];
-#define SET_MERGING(value) merging[r] = value
-#define MAY_LOSE_DISK (MAY_RESTART && merging[0] + merging[1] + merging[2] == 0)
-#else
-#define SET_MERGING(value) skip
-#define MAY_LOSE_DISK MAY_RESTART
-#endif
 #define FIRST_PEER (r + 1 + first_peer) % 3
 #define SECOND_PEER (r + 2 - first_peer) % 3
 
+#ifdef ONLY_RELAY_0
+#define CHOOSE_RELAY r = 0
+#else
+/* By symmetry, relay 0 restarts first. */
+#define CHOOSE_RELAY choose(r, 2); r = (restart_count == 0 -> 0 : r)
+#endif
+
+/* The steps of a merge: one round reads both peers, and each later round stores a number on both. */
+#define READ_FIRST 0
+#define READ_SECOND 1
+#define STORE_FIRST 2
+#define STORE_SECOND 3
+#define MERGED 4
+
 #ifdef MOVES
-typedef Witness { bool exists = true; byte incarnation };
+/* Neither flag: there is no witness. */
+typedef Witness { bool of_merge; bool unexpired; byte incarnation };
 Witness witness[3];
 
 /* The machine on which relay 0 does not run. */
 Relay other_disk;
-bool other_witness_exists, other_witness_expired = true;
-byte other_witness_incarnation;
+Witness other_witness;
+
+bool waited;  /* the process of relay r has run for the lifetime of a witness */
 
 #define SWAP(a, b) position = a; a = b; b = position; position = 0
+#ifdef UNMERGED_PROOF
+#define HAS_PROOF witness[r].unexpired
+#else
+#define HAS_PROOF (witness[r].of_merge && witness[r].unexpired)
+#endif
+#define IS_LATEST_WITNESS ((witness[r].of_merge || witness[r].unexpired) && relay[r].incarnation[r] <= witness[r].incarnation)
 #endif
 
 #ifdef UNMERGED_MOVE
 #define MAY_MOVE (MAY_RESTART || (r == 0 && spans_restart[0] + spans_restart[1] == 0))
 #else
-#define MAY_MOVE (MAY_RESTART && merge_step == 4)
+#define MAY_MOVE (MAY_RESTART && merge_step == MERGED)
+#endif
+
+#ifdef HOME_WITHOUT_PEER
+#define HAS_PEER_REPLY true
+#else
+#define HAS_PEER_REPLY (merge_step != READ_FIRST)
 #endif
 
 #if !defined(MOVES) || defined(NO_EXPIRY_WAIT)
-#define MAY_USE_HOME true
+#define MAY_USE_HOME HAS_PEER_REPLY
 #elif defined(WITNESS_SKIPS_WAIT)
-#define MAY_USE_HOME (other_witness_expired || proved)
+#define MAY_USE_HOME (HAS_PEER_REPLY && waited || IS_LATEST_WITNESS)
 #else
-#define MAY_USE_HOME other_witness_expired
+#define MAY_USE_HOME (HAS_PEER_REPLY && (waited || IS_LATEST_WITNESS))
 #endif
 
-/* Step 0 and 1 of a merge learn the previous incarnation number; step 2 and 3 store a higher one on the peers. */
+#ifdef ONE_INCREMENT
+#define INCREMENT 1
+#else
+#define INCREMENT 2
+#endif
+
 inline merge_peer(peer) {
   relay[peer].incarnation[r] = MAX(relay[peer].incarnation[r], new_incarnation);
   relay[r].tick = MAX(relay[r].tick, relay[peer].tick);
   for (i : 0 .. 2) { relay[r].incarnation[i] = MAX(relay[r].incarnation[i], relay[peer].incarnation[i]) }
-  merge_step++;
+  lowest_incarnation = MIN(lowest_incarnation, relay[peer].incarnation[r]);
+  final_incarnation = (merge_step == READ_SECOND -> relay[r].incarnation[r] + INCREMENT : final_incarnation);
   if
-  :: merge_step == 2 -> new_incarnation = relay[r].incarnation[r] + 1
-  :: merge_step == 4 ->
-     SET_MERGING(false);
+  :: merge_step == READ_FIRST || merge_step == STORE_FIRST -> merge_step++
+  :: merge_step == STORE_SECOND && new_incarnation == final_incarnation ->
 #ifdef MOVES
-     witness[r].exists = true; witness[r].incarnation = new_incarnation; proved = false;
+     witness[r].of_merge = true; witness[r].unexpired = true; witness[r].incarnation = new_incarnation; proved = false;
 #endif
-     relay[r].floor = MIN(relay[r].floor, relay[r].tick); new_incarnation = 0
-  :: else
+     relay[r].floor = MIN(relay[r].floor, relay[r].tick);
+     merge_step = MERGED; new_incarnation = 0; final_incarnation = 0; lowest_incarnation = UNKNOWN
+  :: else ->
+#ifdef NO_LEVELING
+     lowest_incarnation = relay[r].incarnation[r];
+#endif
+     new_incarnation = MAX(lowest_incarnation + 1, final_incarnation - INCREMENT);
+     merge_step = STORE_FIRST; lowest_incarnation = UNKNOWN
   fi
 }
 
+inline start_process() {
+  restart_count++;
+#ifdef MOVES
+  waited = false;
+#endif
+#ifndef NO_FLOOR
+  relay[r].floor = UNKNOWN; merge_step = READ_FIRST;
+#endif
+  first_peer = 0; new_incarnation = 0; final_incarnation = 0; lowest_incarnation = UNKNOWN
+}
+
 active proctype Restarts() {
-  byte r, restart_count, merge_step = 4, first_peer, new_incarnation, position;
+  byte r, restart_count, merge_step = MERGED, first_peer, position;
+  byte new_incarnation, final_incarnation, lowest_incarnation = UNKNOWN;
   bool proved;
+#ifdef MOVES
+  d_step { for (i : 0 .. 2) { witness[i].of_merge = true; witness[i].unexpired = true }; waited = true }
+#endif
   do
 #ifdef MOVES
-  :: d_step { !other_witness_expired -> other_witness_expired = true }
+  :: d_step {
+       !waited -> waited = true;
+#ifndef NO_WITNESS_EXPIRY
+       other_witness.unexpired = false
+#endif
+     }
+#ifndef NO_WITNESS_EXPIRY
+  :: d_step { other_witness.unexpired -> other_witness.unexpired = false }
+#endif
+  :: d_step {
+#ifdef EARLY_RENEWAL
+       relay[r].tick >= relay[r].floor ->
+#else
+       relay[r].tick >= relay[r].floor && waited ->
+#endif
+       witness[r].of_merge = witness[r].of_merge && IS_LATEST_WITNESS;
+       witness[r].unexpired = true; witness[r].incarnation = relay[r].incarnation[r]
+     }
   :: d_step {
        restart_count < RESTARTS && MAY_MOVE ->
-       r = 0; restart_count++; SET_MERGING(true);
+       r = 0;
        spans_restart[0] = in_round[0]; spans_restart[1] = in_round[1];
-#ifndef NO_WITNESS_EXPIRY
-       other_witness_exists = other_witness_exists && !other_witness_expired;
-#endif
        SWAP(relay[0].tick, other_disk.tick);
        for (i : 0 .. 2) { SWAP(relay[0].incarnation[i], other_disk.incarnation[i]) }
-       SWAP(witness[0].exists, other_witness_exists);
-       SWAP(witness[0].incarnation, other_witness_incarnation);
-       other_witness_expired = false; proved = witness[0].exists;
-       relay[0].floor = UNKNOWN; merge_step = 0; first_peer = 0; new_incarnation = 0
+       SWAP(witness[0].of_merge, other_witness.of_merge);
+       SWAP(witness[0].unexpired, other_witness.unexpired);
+       SWAP(witness[0].incarnation, other_witness.incarnation);
+       proved = HAS_PROOF;
+       start_process()
      }
 #endif
-  :: atomic {
-       restart_count < RESTARTS && MAY_LOSE_DISK ->
-       choose(r, 2); r = (restart_count == 0 -> 0 : r);  /* By symmetry, relay 0 restarts first. */
-       restart_count++; SET_MERGING(true);
+  :: atomic {  /* A disk loss. With MOVES, it also stands for a stop that outlasts the witness, or a reboot. */
+       restart_count < RESTARTS && MAY_RESTART ->
+       CHOOSE_RELAY;
        spans_restart[0] = in_round[0]; spans_restart[1] = in_round[1];
        choose(position, relay[r].tick); relay[r].tick = position; position = 0;
        for (i : 0 .. 2) { relay[r].incarnation[i] = 0 }
-       new_incarnation = 0;
 #ifdef NO_WITNESS_CHECK
        proved = true;
 #else
        proved = false;
 #endif
 #ifdef MOVES
-       witness[r].exists = false; witness[r].incarnation = 0;
+       witness[r].unexpired = false;
+       if
+       :: witness[r].of_merge
+       :: witness[r].of_merge = false; witness[r].incarnation = 0
+       fi;
 #endif
-#ifndef NO_FLOOR
-       relay[r].floor = UNKNOWN; merge_step = 0
-#endif
+       start_process()
      }
 #ifdef WITNESS
   :: atomic {
        restart_count < RESTARTS && MAY_RESTART ->
-       choose(r, 2); r = (restart_count == 0 -> 0 : r);
-       restart_count++; SET_MERGING(true);
-       relay[r].floor = UNKNOWN; merge_step = 0; new_incarnation = 0;
+       CHOOSE_RELAY;
 #ifdef MOVES
-       proved = witness[r].exists
+       proved = HAS_PROOF;
 #else
-       proved = true
+       proved = true;
 #endif
+       start_process()
      }
   :: atomic {
        proved && relay[r].floor > relay[r].tick ->
-       choose(position, 1);
-       relay[r].tick = MAX(relay[r].tick, relay[(r + 1 + position) % 3].tick);
+       choose(position, 1); position = (r + 1 + position) % 3;
+       relay[r].tick = MAX(relay[r].tick, relay[position].tick);
+       for (i : 0 .. 2) { relay[r].incarnation[i] = MAX(relay[r].incarnation[i], relay[position].incarnation[i]) }
 #if defined(MOVES) && !defined(NO_WITNESS_INCARNATION)
-       relay[r].incarnation[r] = MAX(relay[r].incarnation[r], relay[(r + 1 + position) % 3].incarnation[r]);
        relay[r].floor = (relay[r].incarnation[r] > witness[r].incarnation -> relay[r].floor : relay[r].tick);
 #else
        relay[r].floor = relay[r].tick;
@@ -264,12 +348,12 @@ active proctype Restarts() {
      }
 #endif
   :: atomic {
-       merge_step == 0 || merge_step == 2 ->
+       merge_step == READ_FIRST || merge_step == STORE_FIRST ->
        choose(first_peer, 1);
        merge_peer(FIRST_PEER)
      }
   :: atomic {
-       merge_step == 1 || merge_step == 3 ->
+       merge_step == READ_SECOND || merge_step == STORE_SECOND ->
 #ifdef ONE_PEER_MERGE
        merge_peer(FIRST_PEER);
 #else
@@ -291,7 +375,9 @@ active proctype Restarts() {
 }
 
 init {
-#ifdef ONE_GATEWAY
+#if defined(ATOMIC_READS)
+  run AtomicReads()
+#elif defined(ONE_GATEWAY)
   run Gateway(0)
 #else
   atomic { run Gateway(0); run Gateway(1) }

@@ -31,6 +31,34 @@ The witness has one more component; one of 0.2.0 counts as expired.
   then the valid one (`WITNESS_SKIPS_WAIT`).
 - Scaling the 30 s by `timer_scale` was rejected: two machines could differ in it.
 
-**Also found.** The first search with more than two restarts found a trace that needs no witness. A relay's unfinished merge stores its number on one peer, that peer loses its
-disk and recovers from home without hearing the relay, and the relay's next process, on an old disk, takes the same number. A reply that a gateway
-has held across that restart is then not fenced. That takes three disk losses with a partition between the relays after each of the first two. It is an open bug, shown only in the model, by `read_point RESTARTS=3 ONE_GATEWAY`.
+[Bug 151](151-expired-witness-stops-reads.md) has since reduced that cost.
+
+## A reused incarnation number
+
+**Found by** the first search of the model with more than two restarts (`read_point RESTARTS=3 ONE_GATEWAY`). It was not shown on real
+processes: a gateway must pause between two replies of one exchange while a relay loses its disk and recovers.
+
+**Cause.** A relay's unfinished merge stored its number on one peer. That peer lost its disk and recovered from home, which knows no numbers. The
+relay's next process, on an old disk, took the same number, so a reply that a gateway had held across that restart was not fenced. The number of a finished
+merge could vanish too, if both peers in turn recovered from home alone. That would also revive a witness on an earlier machine.
+
+**Fix.** Three rules keep one invariant: a number is stored anywhere only if every recovered relay has its predecessor.
+
+| rule | flag that removes it | violated with |
+| --- | --- | --- |
+| A merge ends two above the highest number that it finds. | `ONE_INCREMENT` | 3 restarts |
+| It gets there in steps of one, each stored on all three relays, and first levels a peer that is behind. | `NO_LEVELING` | 4 |
+| Home's position becomes a floor only after one peer's numbers are stored. | `HOME_WITHOUT_PEER` | 4 |
+
+**Tests.** `IncarnationTest`. The model holds with three restarts (2.2 million states) and with four (15.2 million), now also if one round of a read spans
+several losses (`ROUND_SPANS_LOSSES`), which had been a limit. These searches used hash compaction. `MERGED_LOSSES`, which hid the trace, is gone.
+
+**Cost.** A merge takes one more round, or two after an unfinished one; not measured. A relay that reaches neither peer no longer votes. No message has changed.
+The longer merge and the witnesses of bug 151 multiply the model's states, so the searches with moves now use one gateway, or reads of one step
+(`ATOMIC_READS`). With moves, four restarts of any relay did not finish in 330 s; three do, and five of one relay.
+
+**Rejected.**
+- Random numbers, compared for equality. Relays merge numbers by their maximum, so an old, higher one would come back.
+- A random token that each relay changes at a merge, and that a gateway must know before its round. It fences replies, but a witness would need
+  each peer's token, and would be invalid for up to a second after any restart of a peer.
+- A time limit on a round. It adds a wait to every start, and does nothing for witnesses.

@@ -1,15 +1,38 @@
 # 151. Two of three relays that return after 30 s answer nothing while their region is cut off
 
-**Open.**
-
 **Found by** an independent model tester of the read point's fixes.
 
 **How it showed.** A region was cut off and its three nodes were killed. Two started 35 s later, with their disks and without a reboot.
-Every read got 503 for the 60 s observed. 0.2.0 answered after 0.4 s.
+Every read got 503 for the 60 s observed. 0.2.0 answered after 0.4 s. A connected region waited 31 s, and did so again at each later restart
+while the third relay was dead, because a relay that had taken home's floor wrote no witness.
 
-**Cause.** The fix of [bug 6](README.md) lets a relay's witness expire after 30 s. Without it, the two relays cannot prove that they hold the latest read point.
+**Cause.** The fix of [bug 6](006-watermark-falls-after-a-move.md) lets a relay's witness expire after 30 s, and treated an expired one as none.
 
-**Why it stays.** A witness without a lifetime lets the watermark fall, and a wrong answer is worse than none. FT-16, FT-17 and BR-06 lose this case.
-No other fix was tried. By reading, a relay that took home's floor writes no witness, so each later restart stops reads again while the third relay is dead.
+**Fix.** The wait exists only so that a proof on another machine expires. Two kinds of witness now show that there is none, once a peer has
+reported no later incarnation number:
 
-**Test.** The script `readpoint_expired_witness_stops_reads`, which is expected to fail.
+- The witness of the last merge, at any age, because no other machine can have a proof. It becomes a proof again once the relay has run for 31 s.
+- An unexpired witness of a relay that has waited in place of a merge. It never becomes a proof.
+
+**Tests.** `RelayReplacementTest.resumesAtOnceFromExpiredWitnessesAndHomeAndRenewsThem`, `waitsOnlyOnceAfterARebootWhileAPeerIsDead` and
+`neverDecreasesWhileARelayAlternatesBetweenTwoMachines`; `readpoint_expired_witness_stops_reads.py --connected`. The model holds with five
+restarts or moves of one relay (20.7 million states) and three of any (28.3 million), with hash compaction.
+
+**Cost.** The witness has one more component. A relay still needs home's position, so a region that is backfilling answers only when it has caught up.
+
+**Tried in vain,** in the model. Both let one machine publish with one peer while the other machine keeps a proof for the other peer.
+- Making the witness of a relay that has waited a proof (`UNMERGED_PROOF`). It would need the first kind to wait again.
+- Renewing an expired proof as soon as the relay has its floor (`EARLY_RENEWAL`).
+
+## Why the rest cannot be fixed
+
+Take the relays R, P and Q, and two runs that both end with the region cut off, Q dead, and R and P starting on their first machines.
+
+1. All three are killed at the point 6.
+2. R and P are killed at the point 6. R starts on another machine, recovers from Q and home, and confirms the point 8 with Q. It then returns.
+
+R and P have the same disks, witnesses and clocks in both runs, and reach only each other; the index nodes and gateways may be those same three
+processes. They must therefore act alike. An answer at 6 is right in the first run, and lowers the watermark in the second, which has only one old disk.
+The second run could be excluded only by never letting a relay without a witness vote while a peer is down. A relay cannot tell a move from a reboot, so
+one dead relay and one reboot would then stop a *connected* region without any bound. Otherwise, whatever lifetime a witness has, such a relay
+must wait as long: the 30 s only divide the cost between the two cases. The script without `--connected` shows this limit. `--force-recovery` ends it.

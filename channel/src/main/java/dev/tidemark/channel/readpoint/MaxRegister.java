@@ -35,7 +35,11 @@ import org.slf4j.LoggerFactory;
  * the register answers only at or above a floor that covers all points published before. The floor comes from merging
  * both other registers, or from home's commit position. A relay whose {@link RegisterWitness} proves its disk current needs
  * only one other register, which must be complete too. Without that proof and without the merge, a peer may not know that the
- * relay has moved to this machine. It then takes home's position only once a witness on any other machine has expired.
+ * relay has moved to this machine. It then takes home's position only once no other machine can have a proof.
+ *
+ * <p>A merge ends with an incarnation number above every earlier one of the relay, after any series of single disk losses. It
+ * stores a number only once all three relays have its predecessor, and no relay takes a floor before it has one peer's
+ * numbers. The highest number that the merge finds is therefore at most one below any that was ever stored.
  *
  * <p>A relay that replaces another stores the new voting set on two relays of the old set, so that no old majority can
  * publish a point any more. These are both peers, whose replies then disqualify the leaving relay's; or one peer and
@@ -49,6 +53,10 @@ final class MaxRegister {
     private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MERGE_RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration INCARNATION_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final int INCARNATION_INCREMENT = 2;
+
+    /** One request to both peers. {@code values} begins with this relay's own. The first round only reads, and has no final number. */
+    private record MergeRound(RegisterMerge request, long finalIncarnation, List<RegisterValue> values) {}
 
     /** A request that is answered once {@code poll} returns true. */
     private record WaitingRequest(BooleanSupplier poll, CompletableFuture<RegisterValue> response) {}
@@ -67,6 +75,9 @@ final class MaxRegister {
     private boolean forced;
     private boolean merged;
     private boolean expiryWaitLogged;
+
+    /** The incarnation numbers in the latest reply to a merge, or null before the first. */
+    private @Nullable Map<String, Long> peerIncarnations;
 
     /** The register after the merge, or -1 before. A joining relay takes no floor below it. */
     private long mergedSeqNo = -1;
@@ -99,7 +110,7 @@ final class MaxRegister {
         startNanos = context.loop().getNanoTime();
         forced = context.settings().get(RecoveryOverride.FORCE_RECOVERY);
         store = new RegisterStore(disk, diskExecutor, context.loop(), this::pollWaitingRequests);
-        witness = new RegisterWitness(witnessStorage, store.getDurableState());
+        witness = new RegisterWitness(localNode, witnessStorage, store.getDurableState());
     }
 
     void start() {
@@ -121,7 +132,7 @@ final class MaxRegister {
                             value -> new Handover(value, leaveVersion == version ? leaveFloorSeqNo : UNKNOWN_SEQ_NO));
         });
         VotingSet storedSet = getVotingSet();
-        context.loop().execute(() -> mergePeers(storedSet, 0));
+        context.loop().execute(() -> mergePeers(storedSet, 0, 0));
         context.loop().schedulePeriodically(INCARNATION_POLL_INTERVAL, () -> {
             recordWitness();
             maybeTakeHomeFloor();
@@ -186,7 +197,7 @@ final class MaxRegister {
             merged = false;
         }
         if (!merged) {
-            mergePeers(votingSet, 0);
+            mergePeers(votingSet, 0, 0);
         }
     }
 
@@ -228,18 +239,29 @@ final class MaxRegister {
     }
 
     private void maybeTakeHomeFloor() {
-        boolean areOtherWitnessesInvalid =
-                mergedSeqNo >= 0 || context.loop().getNanoTime() - startNanos >= RegisterWitness.EXPIRY_WAIT.toNanos();
-        if (homeFloorSeqNo < floorSeqNo && areOtherWitnessesInvalid) {
+        if (homeFloorSeqNo >= floorSeqNo
+                || peerIncarnations == null
+                || !store.getDurableState().includesIncarnations(peerIncarnations)) {
+            return;
+        }
+        if (mergedSeqNo >= 0 || hasWaitedForExpiry() || witness.excludesOtherProofs(getHighestIncarnation())) {
             lowerFloor(homeFloorSeqNo);
         }
+    }
+
+    private boolean hasWaitedForExpiry() {
+        return context.loop().getNanoTime() - startNanos >= RegisterWitness.EXPIRY_WAIT.toNanos();
+    }
+
+    private long getHighestIncarnation() {
+        return store.getPendingState().getIncarnation(localNode);
     }
 
     private void maybeLogExpiryWait() {
         if (!expiryWaitLogged && floorSeqNo == UNKNOWN_SEQ_NO && homeFloorSeqNo != UNKNOWN_SEQ_NO) {
             expiryWaitLogged = true;
             LOG.warn(
-                    "this relay votes {} s after its start, or once both peers answer, because no two witnesses prove the read point",
+                    "this relay votes once both peers answer, or with one of them at most {} s after its start, because no two witnesses prove the read point",
                     RegisterWitness.EXPIRY_WAIT.toSeconds());
         }
     }
@@ -305,7 +327,7 @@ final class MaxRegister {
         RegisterState state = store.getDurableState();
         boolean hasReachedFloor = hasReachedFloor()
                 && state.votingSet().findVoter(localNode).equals(getVotingSet().findVoter(localNode));
-        witness.recordState(state, hasReachedFloor);
+        witness.recordState(state, hasReachedFloor, hasWaitedForExpiry());
         return hasReachedFloor || hasWitnessProof();
     }
 
@@ -333,21 +355,29 @@ final class MaxRegister {
     }
 
     /**
-     * Round 0 learns the previous incarnation number; the next round stores a higher one on both peers. A newer voting set
+     * Round 0 learns the previous incarnation number; each later round stores one more on both peers. A newer voting set
      * ends the merge, because a replaced peer may lack the point.
      */
-    private void mergePeers(VotingSet votingSet, long incarnation) {
+    private void mergePeers(VotingSet votingSet, long incarnation, long finalIncarnation) {
         if (votingSet.findVoter(localNode).isEmpty()) {
             return;
         }
-        List<RegisterValue> values = new ArrayList<>(List.of(readValue()));
-        RegisterMerge request = new RegisterMerge(incarnation, votingSet);
+        BooleanSupplier hasPredecessor = () -> store.getDurableState().getIncarnation(localNode) >= incarnation - 1;
+        if (!hasPredecessor.getAsBoolean()) {
+            respondWhen(hasPredecessor)
+                    .whenCompleteAsync((_, _) -> mergePeers(votingSet, incarnation, finalIncarnation), context.loop());
+            return;
+        }
+        MergeRound round = new MergeRound(
+                new RegisterMerge(incarnation, votingSet), finalIncarnation, new ArrayList<>(List.of(readValue())));
         votingSet.listRelays().stream()
                 .filter(relay -> !relay.equals(localNode))
-                .forEach(peer -> mergePeer(peer, request, values));
+                .forEach(peer -> mergePeer(peer, round));
     }
 
-    private void mergePeer(String peer, RegisterMerge request, List<RegisterValue> values) {
+    private void mergePeer(String peer, MergeRound round) {
+        RegisterMerge request = round.request();
+        List<RegisterValue> values = round.values();
         context.endpoint()
                 .call(new Address(peer, Role.RELAY), Lane.CONTROL, request, MERGE_TIMEOUT)
                 .whenCompleteAsync(
@@ -356,6 +386,7 @@ final class MaxRegister {
                                 store.raiseState(value.tick(), value.incarnations());
                                 observeVotingSet(value.votingSet());
                                 values.add(value);
+                                peerIncarnations = value.incarnations();
                             }
                             if (request.votingSet().version() != getVotingSet().version()) {
                                 return;
@@ -363,10 +394,10 @@ final class MaxRegister {
                             maybeRecoverFromWitness(values);
                             if (failure != null) {
                                 maybeForceRecovery(peer, values);
-                                context.loop().schedule(MERGE_RETRY_DELAY, () -> mergePeer(peer, request, values));
+                                context.loop().schedule(MERGE_RETRY_DELAY, () -> mergePeer(peer, round));
                             } else if (values.size()
                                     == request.votingSet().voters().size()) {
-                                finishRound(request, values);
+                                finishRound(round);
                             } else if (request.incarnation() == 0 && isJoining()) {
                                 requestHandover(request.votingSet());
                             }
@@ -412,9 +443,21 @@ final class MaxRegister {
         }
     }
 
-    private void finishRound(RegisterMerge request, List<RegisterValue> values) {
-        if (request.incarnation() == 0) {
-            mergePeers(request.votingSet(), store.getPendingState().getIncarnation(localNode) + 1);
+    private void finishRound(MergeRound round) {
+        RegisterMerge request = round.request();
+        List<RegisterValue> values = round.values();
+        long finalIncarnation =
+                request.incarnation() == 0 ? getHighestIncarnation() + INCARNATION_INCREMENT : round.finalIncarnation();
+        if (request.incarnation() < finalIncarnation) {
+            long lowestIncarnation = values.stream()
+                    .skip(1)
+                    .mapToLong(value -> value.getIncarnation(localNode))
+                    .min()
+                    .orElseThrow();
+            mergePeers(
+                    request.votingSet(),
+                    Math.max(lowestIncarnation + 1, finalIncarnation - INCARNATION_INCREMENT),
+                    finalIncarnation);
             return;
         }
         merged = true;
@@ -429,7 +472,7 @@ final class MaxRegister {
     }
 
     private boolean hasWitnessProof() {
-        return witness.hasProof(store.getPendingState().getIncarnation(localNode));
+        return witness.hasProof(getHighestIncarnation());
     }
 
     /** Two complete registers include every published point, because each was confirmed by two of the three. */

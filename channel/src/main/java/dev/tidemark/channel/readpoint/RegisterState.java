@@ -47,6 +47,11 @@ record RegisterState(
         return new RegisterState(tick, incarnations, votingSet, publishedTick, replayFloorSeqNo, true);
     }
 
+    boolean includesIncarnations(Map<String, Long> otherIncarnations) {
+        return otherIncarnations.entrySet().stream()
+                .allMatch(entry -> getIncarnation(entry.getKey()) >= entry.getValue());
+    }
+
     long getIncarnation(String relay) {
         return incarnations.getOrDefault(relay, 0L);
     }

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * Proves that a relay's stored register has everything that its previous process confirmed, and that this process had
  * recovered. Such a restart is equivalent to a pause. The proof holds only for the incarnation number of the last merge on
  * this machine: a later number means that the relay has since run on another. A relay that runs elsewhere without a merge
- * leaves no such number, so the proof also expires, and that relay votes only after {@link #EXPIRY_WAIT}. Confined to the loop.
+ * leaves no such number, so the proof also expires, and that relay votes only after {@link #EXPIRY_WAIT}.
+ *
+ * <p>A witness without a proof can still show that no other machine has one, which makes that wait unnecessary. Only the
+ * machine of the last merge ever has a proof, and it regains an expired one only after that wait. Confined to the loop.
  */
 final class RegisterWitness {
     /** The next process must start within this time. Not scaled, because every machine must use the same value. */
@@ -22,14 +25,16 @@ final class RegisterWitness {
     /**
      * The parts of a {@link RegisterState} on which other nodes rely.
      *
-     * @param renewalSeconds the machine's clock at the last write, rounded down; null in a witness of 0.2.0
+     * @param renewalSeconds the machine's clock at the last write, rounded down; null if expired, and in a witness of 0.2.0
+     * @param unmerged whether the relay waited in place of a merge; {@code mergedIncarnation} is then the highest that it knew
      */
     record Promises(
             long mergedIncarnation,
             long seqNo,
             Map<String, Long> incarnations,
             long votingSetVersion,
-            @Nullable Long renewalSeconds) {
+            @Nullable Long renewalSeconds,
+            boolean unmerged) {
         boolean isValidAt(long clockSeconds) {
             return renewalSeconds != null
                     && clockSeconds >= renewalSeconds
@@ -40,58 +45,85 @@ final class RegisterWitness {
             return state.voted()
                     && state.tick().seqNo() >= seqNo
                     && state.votingSet().version() == votingSetVersion
-                    && incarnations.entrySet().stream()
-                            .allMatch(entry -> state.getIncarnation(entry.getKey()) >= entry.getValue());
+                    && state.includesIncarnations(incarnations);
         }
     }
 
+    private final String relay;
     private final WitnessFile<Promises> file;
     private final LongSupplier machineClock;
     private boolean proved;
+    private boolean unmerged;
 
-    /** The incarnation number that both peers stored for this relay on this machine, or 0. */
-    private long mergedIncarnation;
+    /** Whether this process has finished a merge since the relay last started to vote. */
+    private boolean mergedInProcess;
 
-    RegisterWitness(WitnessStorage storage, RegisterState storedState) {
+    /** The incarnation number of the last merge or wait on this machine, or null if there is no witness. */
+    private @Nullable Long incarnation;
+
+    RegisterWitness(String relay, WitnessStorage storage, RegisterState storedState) {
+        this.relay = relay;
         machineClock = storage.nanoClock();
         file = new WitnessFile<>(storage.disk(), "register", Promises.class);
         Promises promises = file.getValue();
-        if (promises != null && promises.isValidAt(getClockSeconds()) && promises.isCoveredBy(storedState)) {
-            proved = true;
-            mergedIncarnation = promises.mergedIncarnation();
+        boolean unexpired = promises != null && promises.isValidAt(getClockSeconds());
+        if (promises != null && (unexpired || !promises.unmerged())) {
+            incarnation = promises.mergedIncarnation();
+            unmerged = promises.unmerged();
+            proved = unexpired && !unmerged && promises.isCoveredBy(storedState);
         }
-        recordState(storedState, false);
+        recordState(storedState, false, false);
     }
 
     /** Takes the highest incarnation number of this relay that its disk or any peer has reported. */
     boolean hasProof(long highestIncarnation) {
-        return proved && highestIncarnation <= mergedIncarnation;
+        return proved && incarnation != null && highestIncarnation <= incarnation;
     }
 
-    /** The merge supersedes the proof, which may be outdated and must not become valid under {@code incarnation}. */
-    void recordMerge(long incarnation) {
-        discardProof();
-        mergedIncarnation = incarnation;
+    /** Returns whether no other machine has a proof for this relay. {@code highestIncarnation} must include a peer's report. */
+    boolean excludesOtherProofs(long highestIncarnation) {
+        return incarnation != null && incarnation == highestIncarnation;
+    }
+
+    /** The merge supersedes the proof, which may be outdated and must not become valid under {@code mergedIncarnation}. */
+    void recordMerge(long mergedIncarnation) {
+        proved = false;
+        unmerged = false;
+        mergedInProcess = true;
+        incarnation = mergedIncarnation;
     }
 
     /** Ends the proof, because the relay has stopped or started voting. */
     void discardProof() {
         proved = false;
-        mergedIncarnation = 0;
+        mergedInProcess = false;
         file.setValue(null);
     }
 
-    /** Takes each durable {@code state} before any reply shows it, and renews the witness. */
-    void recordState(RegisterState state, boolean hasReachedFloor) {
+    /**
+     * Takes each durable {@code state} before any reply shows it, and renews the witness.
+     *
+     * @param hasWaited whether this process has run for {@link #EXPIRY_WAIT}
+     */
+    void recordState(RegisterState state, boolean hasReachedFloor, boolean hasWaited) {
+        if (hasReachedFloor && (mergedInProcess || hasWaited)) {
+            long highestIncarnation = state.getIncarnation(relay);
+            if (!mergedInProcess && !excludesOtherProofs(highestIncarnation)) {
+                unmerged = true;
+                incarnation = highestIncarnation;
+            }
+            proved = !unmerged;
+        }
         file.setValue(
-                mergedIncarnation > 0 && (proved || hasReachedFloor)
-                        ? new Promises(
-                                mergedIncarnation,
+                incarnation == null
+                        ? null
+                        : new Promises(
+                                incarnation,
                                 state.tick().seqNo(),
                                 state.incarnations(),
                                 state.votingSet().version(),
-                                getClockSeconds())
-                        : null);
+                                proved || unmerged ? getClockSeconds() : null,
+                                unmerged));
     }
 
     private long getClockSeconds() {

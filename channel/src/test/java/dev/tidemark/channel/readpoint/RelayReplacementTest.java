@@ -27,6 +27,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -235,6 +236,60 @@ class RelayReplacementTest {
         assertThat(violations).isEmpty();
     }
 
+    @Test
+    void resumesAtOnceFromExpiredWitnessesAndHomeAndRenewsThem() {
+        hasWitnesses = true;
+        startRegion(3);
+        RELAYS.forEach(relay -> region.network.getProcess(relay).kill());
+        region.simulation.runFor(RegisterWitness.LIFETIME.multipliedBy(2));
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            assertThat(countReadsAfterRestart("relay-2", "relay-3")).isPositive();
+        }
+
+        region.simulation.runFor(RegisterWitness.EXPIRY_WAIT);
+        region.connected = false;
+        assertThat(countReadsAfterRestart("relay-2", "relay-3")).isPositive();
+        assertThat(violations).isEmpty();
+    }
+
+    @Test
+    void waitsOnlyOnceAfterARebootWhileAPeerIsDead() {
+        hasWitnesses = true;
+        startRegion(3);
+        region.network.getProcess("relay-1").kill();
+        region.witnessDisks.put("relay-2", new SimulatedDisk());
+        assertThat(countReadsAfterRestart("relay-2")).isZero();
+        assertThat(countReads(RegisterWitness.EXPIRY_WAIT)).isPositive();
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            assertThat(countReadsAfterRestart("relay-2")).isPositive();
+        }
+        assertThat(violations).isEmpty();
+    }
+
+    /** Each machine of relay-2 reaches another peer, and the last move finds the region cut off. */
+    @ParameterizedTest
+    @CsvSource({"2, 3", "3, 3", "4, 3", "2, 33", "3, 33", "4, 33"})
+    void neverDecreasesWhileARelayAlternatesBetweenTwoMachines(int moveCount, int secondsPerMachine) {
+        hasWitnesses = true;
+        startRegion(3);
+        List<SimulatedDisk> machineDisks = List.of(disks.get("relay-2"), new SimulatedDisk());
+        List<SimulatedDisk> machineWitnesses = List.of(region.witnessDisks.get("relay-2"), new SimulatedDisk());
+        for (int move = 1; move <= moveCount; move++) {
+            if (move == moveCount) {
+                region.connected = false;
+                INDEX_NODES.forEach(node -> region.network.getProcess(node).kill());
+            }
+            splitNetwork(Set.of(move % 2 == 1 ? "relay-3" : "relay-1"));
+            region.witnessDisks.put("relay-2", machineWitnesses.get(move % 2));
+            restartRelay("relay-2", machineDisks.get(move % 2), Settings.DEFAULTS);
+            region.simulation.runFor(
+                    move == 1 ? RegisterWitness.EXPIRY_WAIT.plusSeconds(2) : Duration.ofSeconds(secondsPerMachine));
+        }
+
+        assertThat(violations).isEmpty();
+    }
+
     /** As during a backfill, the replicas do not reach the position that home reports. */
     @Test
     void resumesAtTheOldPointFromTwoWitnessesWhileHomeIsAhead() {
@@ -307,6 +362,12 @@ class RelayReplacementTest {
         long countBefore = readCount;
         region.simulation.runFor(duration);
         return readCount - countBefore;
+    }
+
+    private long countReadsAfterRestart(String... relays) {
+        Stream.of(relays).forEach(relay -> restartRelay(relay, disks.get(relay), Settings.DEFAULTS));
+        region.simulation.runFor(Duration.ofSeconds(1));
+        return countReads(Duration.ofSeconds(2));
     }
 
     private void restartRelay(String relay, SimulatedDisk disk, Settings settings) {
