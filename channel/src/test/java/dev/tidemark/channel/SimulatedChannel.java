@@ -11,6 +11,7 @@ import dev.tidemark.channel.relay.RelayRole;
 import dev.tidemark.channel.source.HomeChannel;
 import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.channel.uplink.LinkStatus;
+import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.catalog.Membership;
@@ -39,7 +40,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -64,6 +67,7 @@ public final class SimulatedChannel {
     private Duration diskLatency = Duration.ofMillis(2);
     private final Map<String, Duration> frameDelays = new TreeMap<>();
     private final Map<String, ShapedLink> localLinks = new TreeMap<>();
+    private final Set<String> staleStores = new TreeSet<>();
     private String leader = "home-1";
     private TestHistory history;
     private ShapedLink link;
@@ -194,6 +198,11 @@ public final class SimulatedChannel {
         frameDelays.put(logNode, delay);
     }
 
+    /** Makes {@code logNode} refuse backfill requests, while its channel stays current. */
+    public void makeStoreStale(String logNode) {
+        staleStores.add(logNode);
+    }
+
     public void setDiskLatency(Duration latency) {
         diskLatency = latency;
     }
@@ -266,6 +275,9 @@ public final class SimulatedChannel {
         history.listBatches().forEach(channel::appendBatch);
         logNodes.put(node, channel);
         context.endpoint().onRequest(BackfillRequest.class, context.loop(), (_, request) -> {
+            if (staleStores.contains(node)) {
+                throw ApiException.unavailable("the store of [" + node + "] is stale");
+            }
             byte[] compressed = new byte[request.maxBytes() * 2 / 5];
             return CompletableFuture.completedFuture(new BackfillChunk(request.range(), 0, History.EMPTY, compressed));
         });

@@ -57,6 +57,7 @@ public final class BackfillForwarder implements AutoCloseable {
 
     private final RoleContext context;
     private final Route route;
+    private final BackfillSourceFilter sourceFilter;
     private final EventLoop.Timer controlTimer;
     private final BulkRateController controller = new BulkRateController();
     private final QueueDelayEstimator liveDelay = new QueueDelayEstimator();
@@ -88,6 +89,7 @@ public final class BackfillForwarder implements AutoCloseable {
     public BackfillForwarder(RoleContext context, Route route) {
         this.context = context;
         this.route = route;
+        sourceFilter = new BackfillSourceFilter(context.loop());
         // The regions start at different sources, which spreads the scans.
         nextSourceIndex =
                 context.getTopology().listRegions().indexOf(context.node().region());
@@ -202,6 +204,7 @@ public final class BackfillForwarder implements AutoCloseable {
                     inFlightBytes -= expectedBytes;
                     inFlightCount--;
                     budgetBytes += expectedBytes;
+                    sourceFilter.recordResult(source, failure == null);
                     if (failure == null) {
                         recordChunk(source, response);
                         pending.result().complete(new TimedChunk(context.loop().getNanoTime(), response.chunk()));
@@ -239,7 +242,7 @@ public final class BackfillForwarder implements AutoCloseable {
 
     private void closeInterval() {
         long nowNanos = context.loop().getNanoTime();
-        sources = route.listBackfillSources();
+        sources = sourceFilter.selectSources(route.listBackfillSources());
         bulkDelay.retainSenders(sources.stream().map(Source::address).toList());
         liveDelay.retainSenders(sources.isEmpty() || liveSender == null ? List.of() : List.of(liveSender));
         double liveQueueSeconds = liveDelay.closeInterval(false) / NANOS_PER_SECOND;

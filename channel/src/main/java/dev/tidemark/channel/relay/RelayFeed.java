@@ -24,7 +24,6 @@ import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -183,13 +182,12 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         if (parent.isEmpty() || parent.get().address().role() == Role.RELAY) {
             return parent.stream().toList();
         }
-        List<Source> followers = selector.listSources().stream()
-                .filter(source -> source.address().role() == Role.LOG
-                        && !source.status().upstream().reachesLeader())
-                .sorted(Comparator.comparing(
-                        source -> source.address().equals(parent.get().address())))
+        return Stream.concat(
+                        selector.listSources().stream()
+                                .filter(source -> source.address().role() == Role.LOG
+                                        && !source.address().equals(parent.get().address())),
+                        parent.stream())
                 .toList();
-        return followers.isEmpty() ? List.of(parent.get()) : followers;
     }
 
     @Override
