@@ -61,6 +61,16 @@ public final class TestHistory {
         return batches.getLast();
     }
 
+    /** Adds the epoch of a restore, in a batch that covers the unused positions. */
+    public void addRestore() {
+        long firstSeqNo = nextSeqNo;
+        nextSeqNo += History.SKIPPED_SEQ_NO_COUNT - 1;
+        History history = catalog.history().appendEpoch(random.nextLong(), firstSeqNo);
+        catalog = new Catalog(nextSeqNo++, history, catalog.topology(), List.of(), catalog.settings());
+        Batch batch = addRecords(List.of(new CatalogRecord(catalog), createTick()));
+        batches.set(batches.size() - 1, new Batch(firstSeqNo, batch.lastSeqNo(), batch.tick(), batch.payload()));
+    }
+
     public Batch addDocuments(int documentCount, int sourceBytes, boolean withTick) {
         List<LogRecord> added = new ArrayList<>();
         for (int i = 0; i < documentCount; i++) {

@@ -24,12 +24,16 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Chooses a relay's parent from the statuses that it polls. There is no election: every relay applies the same rule,
  * and a disagreement costs only a second WAN copy or a short delay. Confined to the event loop.
  */
 final class ParentSelector {
+    private static final Logger LOG = LoggerFactory.getLogger(ParentSelector.class);
+
     /** Whether this relay may pull its region's WAN copy. A pause leads from any state to the first. */
     private enum State {
         /** The relay has just started or resumed, and may not know yet that it is behind its peers. It selects no parent. */
@@ -70,6 +74,7 @@ final class ParentSelector {
     private long selectionNanos;
     private long leaderSeenNanos;
     private boolean historyMismatch;
+    private List<String> loggedMissingPeers = List.of();
     private @Nullable Address previousParent;
 
     /** When this relay last had what the log nodes had, or changed its parent. */
@@ -332,6 +337,7 @@ final class ParentSelector {
      * relays. A relay that is behind the end of a backup agrees with both the region's history and the restored home's.
      * The read point is on two relays, so before it enters another epoch it must have one peer's status, and no peer's
      * history may conflict. If the operator drains both peers, it needs none, because their replacement needs its report.
+     * One of those two relays may have lost its disk, so the first relay to pass a restore needs the status of every active peer.
      */
     boolean isHistoryCompatible(History history, long seqNo) {
         long headSeqNo = log.getHeadSeqNo();
@@ -342,13 +348,38 @@ final class ParentSelector {
             return true;
         }
         List<Source> livePeers = subscriber.listLiveSources(peerNodes, Role.RELAY);
-        return (!livePeers.isEmpty()
+        return !awaitsPeersAtRestore(history, seqNo, livePeers)
+                && (!livePeers.isEmpty()
                         || peerNodes.stream()
                                 .noneMatch(node -> context.getTopology().getState(node) == NodeState.ACTIVE))
                 && livePeers.stream()
                         .filter(peer -> !peer.conflictsWith(log.getHistory(), headSeqNo))
                         .map(Source::status)
                         .noneMatch(peer -> peer.history().conflictsWith(peer.getHeadSeqNo(), history, seqNo));
+    }
+
+    private boolean awaitsPeersAtRestore(History history, long seqNo, List<Source> livePeers) {
+        long restoreSeqNo = history.findRestoreSeqNo(seqNo);
+        if (restoreSeqNo <= Math.max(log.getHeadSeqNo(), history.reseedSeqNo())
+                || livePeers.stream()
+                        .anyMatch(peer -> peer.status()
+                                        .history()
+                                        .findRestoreSeqNo(peer.status().getHeadSeqNo())
+                                == restoreSeqNo)) {
+            return false;
+        }
+        List<String> missingPeers = listPeerNodes().stream()
+                .filter(node -> context.getTopology().getState(node) == NodeState.ACTIVE
+                        && livePeers.stream()
+                                .noneMatch(peer -> peer.address().node().equals(node)))
+                .toList();
+        if (!missingPeers.isEmpty() && !missingPeers.equals(loggedMissingPeers)) {
+            LOG.warn(
+                    "home was restored, and the relays {} may hold later writes; this relay follows home once they answer or are drained",
+                    missingPeers);
+            loggedMissingPeers = missingPeers;
+        }
+        return !missingPeers.isEmpty();
     }
 
     private List<Source> listCompatibleSources(List<String> nodes, Role role) {

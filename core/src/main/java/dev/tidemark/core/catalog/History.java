@@ -51,6 +51,21 @@ public record History(List<Epoch> epochs, long reseedSeqNo) {
                 .reduce(seqNo, Math::min);
     }
 
+    /**
+     * Returns the first position that the latest restore has skipped, or 0 if there is none. The epoch of a restore ends with
+     * one tick after the skipped positions. This history must be known through {@code seqNo}.
+     */
+    public long findRestoreSeqNo(long seqNo) {
+        long lastSeqNo = seqNo;
+        for (Epoch epoch : epochs.reversed()) {
+            if (lastSeqNo - epoch.firstSeqNo() == SKIPPED_SEQ_NO_COUNT) {
+                return epoch.firstSeqNo();
+            }
+            lastSeqNo = epoch.firstSeqNo() - 1;
+        }
+        return 0;
+    }
+
     public History appendEpoch(long id, long firstSeqNo) {
         return new History(
                 Stream.concat(epochs.stream(), Stream.of(new Epoch(id, firstSeqNo)))

@@ -1,0 +1,47 @@
+"""OP-04, BR-04: two relays follow a restored home while the only relay that knows the region's last writes is down.
+
+us-west-2 stops before the backup, us-west-3 loses its disk, and us-west-1 is down when home is restored. Expected: a deleted
+document does not reappear without a re-seed, and the region answers once us-west-1 returns. With --control, us-west-3 keeps its disk.
+"""
+
+from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
+from operator_support import (
+    create_backup,
+    create_index,
+    kill_nodes,
+    refresh_region,
+    restore_home,
+    start_nodes,
+    wait_for_green,
+    write_bulk,
+)
+
+
+def reproduce() -> list[str]:
+    with Cluster("--regions", 2, "--replicas", 2) as cluster:
+        url, region_url = cluster.get_url(), cluster.get_url("us-west", 1)
+        create_index(url, "listings")
+        write_bulk(url, "listings", {"sold": {"price": 1}})
+        refresh_region(region_url)
+        wait_for_green(region_url)
+        kill_nodes(cluster, ["us-west-2"])
+        backup_directory = create_backup(cluster)
+        write_bulk(url, "listings", {"sold": None})
+        refresh_region(region_url)
+
+        def get_status() -> int:
+            return send_request("GET", f"{region_url}/listings/_doc/sold").status
+
+        kill_nodes(cluster, ["us-west-1", "us-west-3"])
+        restore_home(cluster, backup_directory)
+        start_nodes(cluster, ["us-west-3"], *([] if IS_CONTROL else ["--wipe"]))
+        start_nodes(cluster, ["us-west-2"])
+        if wait_until(lambda: get_status() == 200, 45):
+            return ["the deleted document is found again, without a re-seed"]
+        start_nodes(cluster, ["us-west-1"])
+        if not wait_until(lambda: get_status() == 404, 30):
+            return [f"with all three nodes up, a get of the deleted document has status {get_status()}, expected 404"]
+        return []
+
+
+run_reproduction(reproduce)
