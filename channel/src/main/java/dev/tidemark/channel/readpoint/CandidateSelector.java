@@ -74,6 +74,20 @@ final class CandidateSelector {
 
     /** Returns the newest tick after the point, and at or before {@code syncedTick}, that no shard blocks. */
     Optional<Tick> selectCandidate(Tick syncedTick) {
+        return selectCandidate(syncedTick, table::mayReturn);
+    }
+
+    /** As {@link #selectCandidate(Tick)}, for a backlog that a silent node can replay soon after its return. */
+    Optional<Tick> selectCandidateAfterShortLag(Tick syncedTick) {
+        boolean hasGap = catchingUp
+                && liveReplicas.values().stream()
+                        .flatMap(replicas -> replicas.values().stream())
+                        .anyMatch(replica -> isServingDuringBackfill(replica)
+                                || (replica.heldTicks().contains(point) && replica.exactFromSeqNo() > point.seqNo()));
+        return selectCandidate(syncedTick, node -> hasGap && table.mayReturn(node));
+    }
+
+    private Optional<Tick> selectCandidate(Tick syncedTick, Predicate<String> mayReturn) {
         NavigableSet<Tick> ticks = new TreeSet<>(Comparator.comparingLong(Tick::seqNo));
         ticks.add(syncedTick);
         liveReplicas
@@ -81,7 +95,7 @@ final class CandidateSelector {
                 .forEach(replicas -> replicas.values().forEach(replica -> ticks.addAll(replica.heldTicks())));
         return ticks.headSet(syncedTick, true).descendingSet().stream()
                 .takeWhile(tick -> tick.seqNo() > point.seqNo())
-                .filter(tick -> collectRegionVote(tick, table::mayReturn) == Vote.HOLDS)
+                .filter(tick -> collectRegionVote(tick, mayReturn) == Vote.HOLDS)
                 .findFirst();
     }
 
@@ -101,7 +115,6 @@ final class CandidateSelector {
                         (tick.seqNo() < registerTick.seqNo() ? point : registerTick).catalogSeqNo())
                 .or(() -> catalogs.apply(point.catalogSeqNo()));
         boolean held = catalog.indexes().isEmpty();
-        boolean allLost = true;
         for (IndexMetadata index : catalog.indexes()) {
             Generation generation = index.getActiveGeneration(region);
             boolean switching = pointCatalog
@@ -116,13 +129,12 @@ final class CandidateSelector {
                 return vote;
             }
             held |= vote == Vote.HOLDS;
-            allLost &= vote == Vote.LOST;
         }
-        boolean deletesLastServedIndex = allLost
-                && pointCatalog.stream()
-                        .flatMap(served -> served.indexes().stream())
-                        .anyMatch(index -> catalog.findIndex(index.id()).isEmpty());
-        return held || deletesLastServedIndex ? Vote.HOLDS : Vote.ABSTAINS;
+        // A deletion keeps that index fresh, and frees the disk space that the other indexes may lack.
+        boolean deletesServedIndex = pointCatalog.stream()
+                .flatMap(served -> served.indexes().stream())
+                .anyMatch(index -> catalog.findIndex(index.id()).isEmpty());
+        return held || deletesServedIndex ? Vote.HOLDS : Vote.ABSTAINS;
     }
 
     private Vote collectShardVote(

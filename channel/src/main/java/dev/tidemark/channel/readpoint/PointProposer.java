@@ -75,9 +75,10 @@ final class PointProposer {
                 state.tick(),
                 isCatchingUp(point));
         if (mayPropose) {
-            selector.selectCandidate(syncedTick)
-                    .filter(tick -> tick.seqNo() > proposedTick.seqNo())
-                    .ifPresent(this::sendProposal);
+            Optional<Tick> candidate = hasShortLag(point)
+                    ? selector.selectCandidateAfterShortLag(syncedTick)
+                    : selector.selectCandidate(syncedTick);
+            candidate.filter(tick -> tick.seqNo() > proposedTick.seqNo()).ifPresent(this::sendProposal);
         }
         Optional<Tick> accepted = proposalsByPeer.values().stream()
                 .map(ReceivedProposal::tick)
@@ -95,6 +96,12 @@ final class PointProposer {
                 context.endpoint().send(new Address(relay, Role.RELAY), Lane.CONTROL, new PointProposal(tick));
             }
         }
+    }
+
+    /** Returns whether the wait for a silent node could exceed the lag itself. */
+    private boolean hasShortLag(Tick point) {
+        Long lagNanos = freshness.findLagNanos(point);
+        return lagNanos != null && lagNanos < ReplicaTable.RETURN_TIMEOUT.toNanos();
     }
 
     /** A relay does not confirm a point below its floor, so such a point is not worth keeping. */

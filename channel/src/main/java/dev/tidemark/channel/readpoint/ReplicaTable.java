@@ -22,7 +22,7 @@ final class ReplicaTable {
     /** A replica that has been behind must keep up for this long before the point waits for it again. */
     static final Duration REJOIN_DELAY = Duration.ofSeconds(1);
 
-    /** The log is kept this long for a node that has stopped reporting, whatever the retention limit. */
+    /** The log is kept this long for a node that is not live, whatever the retention limit. */
     private static final Duration REPORT_RETENTION = Duration.ofMinutes(1);
 
     /** A catch-up waits this long for a replica that has failed or stopped reporting, which covers a restart. */
@@ -175,7 +175,10 @@ final class ReplicaTable {
         if (!reports.keySet().containsAll(indexNodes) && isWithinMaxAge(startNanoTime, REPORT_RETENTION)) {
             return 0;
         }
-        return streamReportedReplicas()
+        return reports.entrySet().stream()
+                .filter(entry ->
+                        isWithinMaxAge(liveNanoTimes.getOrDefault(entry.getKey(), startNanoTime), REPORT_RETENTION))
+                .flatMap(entry -> entry.getValue().report().replicas().stream())
                 .filter(replica -> replica.state() != ReplicaStatus.State.FAILED)
                 .mapToLong(ReplicaStatus::replayFloorSeqNo)
                 .min()

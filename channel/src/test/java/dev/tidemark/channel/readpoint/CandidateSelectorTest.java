@@ -211,6 +211,32 @@ class CandidateSelectorTest {
         assertThat(selectTickNumber(CUTOVER)).contains(CUTOVER);
     }
 
+    @Test
+    void passesTheDeletionOfAnIndexAlthoughEveryOtherIndexHasAFullDisk() {
+        report(
+                "index-1",
+                createReplica(1, 0, ReplicaStatus.State.FAILED, 0, POINT),
+                createReplica(1, 1, ReplicaStatus.State.FAILED, 0, POINT));
+        Optional<Catalog> afterDeletion = findCatalog(1);
+        reportOtherIndex(POINT);
+        catalogs = seqNo -> seqNo == 1 ? findCatalog(1) : afterDeletion;
+        assertThat(selectTickNumber(CUTOVER)).contains(CUTOVER);
+    }
+
+    @Test
+    void keepsTheLogOnlyForAMinuteForANodeThatReportsButIsNotLive() {
+        List<String> nodes = List.of("index-1");
+        ReplicaStatus replica =
+                new ReplicaStatus(SimulatedRegion.SHARD, FOLLOWING, List.of(point), 30, 20, 0, 0, 0, null);
+        report("index-1", replica);
+        for (long expectedSeqNo : List.of(20L, Long.MAX_VALUE)) {
+            simulation.runFor(Duration.ofSeconds(40));
+            table.addReport("index-1", new ReplicaReport(0, 0, false, ServedPosition.NONE, List.of(replica)));
+            table.discardExpiredEntries();
+            assertThat(table.getReplayFloorSeqNo(nodes)).isEqualTo(expectedSeqNo);
+        }
+    }
+
     private void assertWaitsForReturnTimeout(Runnable reporter) {
         Duration interval = Duration.ofMillis(500);
         for (long remaining = ReplicaTable.RETURN_TIMEOUT.dividedBy(interval); remaining >= 0; remaining--) {

@@ -76,6 +76,20 @@ class ReadAvailabilityTest {
     }
 
     @Test
+    void doesNotWaitForADeadOnlyCopyAfterAShortCut() {
+        startCluster(1, Map.of());
+        createOtherIndex();
+        cluster.getNetwork()
+                .setPartition((from, to) -> from.startsWith(SizedRegion.NAME) != to.startsWith(SizedRegion.NAME));
+        runForSeconds(7);
+        getHolder(0).killProcess(getHolder(0).getDisks());
+        cluster.getNetwork().setPartition((_, _) -> false);
+        runForSeconds(6);
+
+        assertThat(lastStatus.lagMs()).isLessThan(1_000);
+    }
+
+    @Test
     void answersWhileEveryCopyHasAFullDisk() {
         startCluster(2, Map.of());
         getHolder(0).getDisks().setFull(true);
