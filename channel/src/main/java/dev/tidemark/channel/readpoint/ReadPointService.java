@@ -66,7 +66,7 @@ public final class ReadPointService implements RelayObserver {
     private final ReadinessMonitor readiness;
     private final ExchangeClient exchangeClient;
     private final CatalogCache peerCatalogs;
-    private final ServedHistoryGuard servedHistories = new ServedHistoryGuard();
+    private final ServedHistoryGuard servedHistories;
     private final TickTimeline timeline;
     private final RelayProgress logProgress;
     private final RelayProgress pointProgress;
@@ -104,6 +104,7 @@ public final class ReadPointService implements RelayObserver {
         exchangeClient = new ExchangeClient(context);
         peerCatalogs = new CatalogCache(context);
         timeline = new TickTimeline(loop);
+        servedHistories = new ServedHistoryGuard(loop);
         logProgress = new RelayProgress(
                 loop,
                 () -> linkStatus.get().syncedSeqNo(),
@@ -131,7 +132,8 @@ public final class ReadPointService implements RelayObserver {
                 .onRequest(
                         ReadinessProbe.class,
                         context.loop(),
-                        (_, _) -> CompletableFuture.completedFuture(new ReadinessProbe.Readiness(service.isReady())));
+                        (_, probe) -> CompletableFuture.completedFuture(
+                                new ReadinessProbe.Readiness(service.isReady(probe))));
         service.register.start();
         service.registerHandlers();
         service.loop.schedulePeriodically(LEAF_PROBE_INTERVAL, service::probeHomeAsLeaf);
@@ -169,18 +171,21 @@ public final class ReadPointService implements RelayObserver {
 
     /**
      * A leaf relay is ready to take over from a voter once its log has reached the newest voting set, and the position
-     * that home had when the process started. No relay is ready while its disk does not keep up.
+     * that home had when the process started, and while it keeps up with a voter. No relay is ready while its disk does not keep up.
      */
-    private boolean isReady() {
+    private boolean isReady(ReadinessProbe probe) {
         if (!logProgress.isCurrent()) {
             return false;
         }
+        LinkStatus link = linkStatus.get();
         return register.isVoting()
                 ? register.hasReachedFloor() && pointProgress.isCurrent()
                 : register.getSyncedTick().seqNo() >= register.getFirstHomeSeqNo()
                         && register.getVotingSet().version()
                                 >= context.getTopology().getVotingSet(region).version()
-                        && !linkStatus.get().historyMismatch();
+                        && link.parentNode() != null
+                        && link.syncedSeqNo() >= probe.requiredSeqNo()
+                        && !link.historyMismatch();
     }
 
     private void registerHandlers() {
@@ -361,7 +366,8 @@ public final class ReadPointService implements RelayObserver {
 
     private void reportRegion() {
         replicas.discardExpiredEntries();
-        readiness.probeNodes();
+        readiness.probeNodes(logProgress.getRequiredSeqNo());
+        servedHistories.discardInactiveNodes(context.getTopology().listActiveNodes(region, Role.INDEX));
         // Home gives no floor during a mismatch, and accepts a re-seed only after a report of it.
         if (register.isRecovered() || historyMismatch) {
             RegionStatus status = getRegionStatus();

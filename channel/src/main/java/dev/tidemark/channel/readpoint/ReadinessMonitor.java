@@ -25,11 +25,11 @@ final class ReadinessMonitor {
         this.context = context;
     }
 
-    void probeNodes() {
+    void probeNodes(long requiredSeqNo) {
         streamRegionNodes()
                 .flatMap(ReadinessMonitor::streamRecoveringRoles)
                 .forEach(address -> context.endpoint()
-                        .call(address, Lane.CONTROL, new ReadinessProbe(), PROBE_TIMEOUT)
+                        .call(address, Lane.CONTROL, new ReadinessProbe(requiredSeqNo), PROBE_TIMEOUT)
                         .whenCompleteAsync(
                                 (readiness, failure) -> {
                                     if (failure == null && readiness.recovered()) {

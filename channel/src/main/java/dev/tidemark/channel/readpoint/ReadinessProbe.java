@@ -2,8 +2,16 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.transport.Request;
 
-/** Asks a log node or a relay whether it has recovered since it started. */
-public record ReadinessProbe() implements Request<ReadinessProbe.Readiness> {
+/**
+ * Asks a log node or a relay whether it has recovered since it started.
+ *
+ * @param requiredSeqNo what the sending voter had received a short time ago, which a leaf relay must have synced
+ */
+public record ReadinessProbe(long requiredSeqNo) implements Request<ReadinessProbe.Readiness> {
+    public ReadinessProbe() {
+        this(0);
+    }
+
     /** The answer to a {@link ReadinessProbe}. */
     public record Readiness(boolean recovered) {}
 

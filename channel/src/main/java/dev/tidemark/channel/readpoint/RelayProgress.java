@@ -21,6 +21,10 @@ final class RelayProgress {
         });
     }
 
+    long getRequiredSeqNo() {
+        return requiredSeqNo;
+    }
+
     boolean isCurrent() {
         return position.getAsLong() >= requiredSeqNo;
     }

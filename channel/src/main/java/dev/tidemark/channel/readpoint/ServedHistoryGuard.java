@@ -2,6 +2,9 @@ package dev.tidemark.channel.readpoint;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,11 +19,18 @@ import org.slf4j.LoggerFactory;
  */
 final class ServedHistoryGuard {
     private static final Logger LOG = LoggerFactory.getLogger(ServedHistoryGuard.class);
+    private static final Duration INACTIVE_NODE_TIMEOUT = Duration.ofSeconds(10);
 
+    private final EventLoop loop;
+    private final Map<String, Long> reportNanosByNode = new TreeMap<>();
     private final Map<String, ServedPosition> positionsByNode = new TreeMap<>();
     private final Set<String> conflictingNodes = new TreeSet<>();
     private History history = History.EMPTY;
     private long headSeqNo;
+
+    ServedHistoryGuard(EventLoop loop) {
+        this.loop = loop;
+    }
 
     void observeCatalog(Catalog catalog) {
         history = catalog.history();
@@ -34,9 +44,20 @@ final class ServedHistoryGuard {
 
     /** Records the position of {@code node}, and returns whether this relay's log belongs to the same history. */
     boolean acceptPosition(String node, ServedPosition position) {
+        reportNanosByNode.put(node, loop.getNanoTime());
         positionsByNode.put(node, position);
         comparePosition(node, position);
         return !conflictingNodes.contains(node) && !position.supersedes(headSeqNo);
+    }
+
+    /** Forgets the nodes that are both stopped and drained or removed. A restored topology may lack one that still runs. */
+    void discardInactiveNodes(List<String> activeNodes) {
+        reportNanosByNode
+                .entrySet()
+                .removeIf(entry -> loop.getNanoTime() - entry.getValue() > INACTIVE_NODE_TIMEOUT.toNanos()
+                        && !activeNodes.contains(entry.getKey()));
+        positionsByNode.keySet().retainAll(reportNanosByNode.keySet());
+        conflictingNodes.retainAll(reportNanosByNode.keySet());
     }
 
     boolean hasConflict() {

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.History;
+import dev.tidemark.core.config.NodeState;
+import dev.tidemark.core.config.Topology;
 import dev.tidemark.simulator.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +44,23 @@ class ServedHistoryTest {
         assertThat(region.views).containsOnlyKeys(SimulatedRegion.INDEX_NODES);
         assertThat(region.views.values()).allMatch(view -> view.point().seqNo() > reseedSeqNo);
         assertThat(region.reportedStatuses.getLast().link().historyMismatch()).isFalse();
+    }
+
+    @Test
+    void forgetsTheConflictOfANodeOnceItIsBothDrainingAndStopped() {
+        SimulatedRegion.RELAYS.forEach(relay -> region.startRelay(relay, new SimulatedDisk()));
+        region.simulation.runFor(Duration.ofSeconds(3));
+        region.network.getProcess("index-2").kill();
+        region.simulation.runFor(Duration.ofSeconds(1));
+        restartRelaysEmpty(new History(List.of(new History.Epoch(8, 1))));
+        region.commitTopology(_ ->
+                new Topology("us", region.catalog.topology().nodes(), Map.of("index-1", NodeState.DRAINING), Map.of()));
+        region.simulation.runFor(Duration.ofSeconds(12));
+        assertThat(region.reportedStatuses.getLast().link().needsReseed()).isTrue();
+
+        region.network.getProcess("index-1").kill();
+        region.simulation.runFor(Duration.ofSeconds(12));
+        assertThat(region.reportedStatuses.getLast().link().needsReseed()).isFalse();
     }
 
     private void restartIndexNodes() {

@@ -58,12 +58,13 @@ final class SimulatedRegion {
     final List<Long> commitNanoTimes = new ArrayList<>(List.of(0L, 0L));
 
     final Set<String> stalledIndexNodes = new HashSet<>();
+    final Map<String, LinkStatus> linksByRelay = new HashMap<>();
     final Set<String> stalledRelays = new HashSet<>();
     final Map<String, RegionLink.View> views = new TreeMap<>();
     final List<RegionStatus> reportedStatuses = new ArrayList<>();
     private final Map<String, SimulatedDisk> indexDisks = new TreeMap<>();
 
-    /** The catalogs after the first, which differ only in the voting set. */
+    /** The catalogs after the first, which differ only in the topology. */
     private final List<Catalog> laterCatalogs = new ArrayList<>();
 
     boolean writing = true;
@@ -130,11 +131,15 @@ final class SimulatedRegion {
     }
 
     void commitVotingSet(LongFunction<VotingSet> factory) {
+        commitTopology(seqNo ->
+                new Topology("us", catalog.topology().nodes(), Map.of(), Map.of(REGION, factory.apply(seqNo))));
+    }
+
+    void commitTopology(LongFunction<Topology> factory) {
         commitNanoTimes.add(simulation.getNanoTime());
         long seqNo = getCommittedTick().seqNo() - 1;
-        Topology topology =
-                new Topology("us", catalog.topology().nodes(), Map.of(), Map.of(REGION, factory.apply(seqNo)));
-        laterCatalogs.add(new Catalog(seqNo, catalog.history(), topology, catalog.indexes(), Settings.DEFAULTS));
+        laterCatalogs.add(
+                new Catalog(seqNo, catalog.history(), factory.apply(seqNo), catalog.indexes(), Settings.DEFAULTS));
     }
 
     private Stream<Catalog> streamReceivedCatalogs() {
@@ -155,7 +160,7 @@ final class SimulatedRegion {
                 task -> context.loop()
                         .schedule(Duration.ofMillis(context.random().nextInt(8)), task),
                 createHomeClient(context),
-                () -> new LinkStatus(null, null, List.of(), 0, 0, 0, 0, false));
+                () -> linksByRelay.getOrDefault(name, new LinkStatus(null, null, List.of(), 0, 0, 0, 0, false)));
         service.onCatalog(catalog);
         context.loop().schedulePeriodically(Duration.ofMillis(context.random().nextInt(5, 40)), () -> {
             if (!stalledRelays.contains(name)) {
