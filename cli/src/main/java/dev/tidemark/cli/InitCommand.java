@@ -101,8 +101,7 @@ final class InitCommand implements Callable<Integer> {
                     .filter(node -> !issuer.hasCertificate(node.name()))
                     .toList();
             newNodes.forEach(NodeSpec::checkRaftHost);
-            boolean issuesCertificate = renew || !addedNodes.isEmpty() || !newNodes.isEmpty();
-            if (issuesCertificate && mergeHttpNames(configFile)) {
+            if (mergeHttpNames(configFile)) {
                 writtenFiles.add(configFile);
             }
             issueCredentials(config, issuer);

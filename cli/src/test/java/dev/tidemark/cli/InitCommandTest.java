@@ -80,12 +80,13 @@ class InitCommandTest {
     void keepsTheHttpNamesForLaterCertificates() throws Exception {
         assertThat(runInit(EAST + " --http-name shop.example")).isZero();
         assertThat(runInit("--renew --http-name *.shop.example")).isZero();
+        assertThat(runInit("--http-name later.example")).isZero();
         Files.delete(directory.resolve("nodes/east-1.pem"));
         assertThat(runInit("--add-node east-4=d.example")).isZero();
 
         assertThat(loadCertificate("east-1").certificate().getSubjectAlternativeNames())
                 .map(name -> name.get(1).toString())
-                .contains("shop.example", "*.shop.example");
+                .contains("shop.example", "*.shop.example", "later.example");
     }
 
     @Test
@@ -94,7 +95,7 @@ class InitCommandTest {
         assertThat(runInit("--add-node eu-9=10.1.0.9 --add-key shop=write")).isZero();
         String before = readAllFiles();
         assertThat(before).contains("shop write sha256:", Files.readString(Path.of("src/dist/cluster.example.yaml")));
-        assertThat(runInit("--http-name unused.example")).isZero();
+        assertThat(runInit("")).isZero();
         for (String arguments : List.of(EAST, "--set stale_after=1s", "--add-node eu-9=h", "--add-key shop=read")) {
             assertThat(runInit(arguments)).isEqualTo(1);
             assertThat(output).contains("already");
@@ -171,9 +172,10 @@ class InitCommandTest {
         int exitCode = Tidemark.createCommandLine()
                 .setOut(writer)
                 .setErr(writer)
-                .execute(
-                        Stream.concat(Stream.of("init", "--dir", directory.toString()), Stream.of(arguments.split(" ")))
-                                .toArray(String[]::new));
+                .execute(Stream.concat(
+                                Stream.of("init", "--dir", directory.toString()),
+                                Stream.of(arguments.split(" ")).filter(argument -> !argument.isEmpty()))
+                        .toArray(String[]::new));
         output = text.toString();
         return exitCode;
     }

@@ -22,7 +22,8 @@ final class IndexNodeReachability {
     void observeStatus(RegionStatus status) {
         Map<String, Long> sinceNanos = new HashMap<>();
         for (String node : status.replicas().keySet()) {
-            if (!context.endpoint().isResponsive(node)) {
+            // A removed node reports until it is stopped.
+            if (context.isInRegion(node) && !context.endpoint().isResponsive(node)) {
                 sinceNanos.put(
                         node,
                         unresponsiveSinceNanos.getOrDefault(node, context.loop().getNanoTime()));

@@ -110,6 +110,9 @@ final class SimulatedReadRegion {
     /** The relay that reaches no index node. */
     String cutRelay = "";
 
+    /** The nodes that still report, although the topology lacks them. */
+    final List<String> removedNodes = new ArrayList<>();
+
     private final Map<String, IndexNode> indexNodes = new TreeMap<>();
     private final List<RegionReader> readers = new ArrayList<>();
     private final Map<String, Long> pauseNanosByNode = new HashMap<>();
@@ -266,6 +269,7 @@ final class SimulatedReadRegion {
             }
         }
         LinkStatus link = new LinkStatus(null, null, List.of(), 5, 0, 0, 0, false);
+        removedNodes.forEach(node -> replicas.put(node, List.of()));
         return new RegionStatus("eu", relay, point, 0L, Map.of(), link, replicas, List.of())
                 .withoutNodes(relay.equals(cutRelay) ? List.copyOf(indexNodes.keySet()) : List.of());
     }
@@ -273,6 +277,10 @@ final class SimulatedReadRegion {
     /** Starts reads on random gateways, evenly spaced in time, until the returned timer is cancelled. */
     EventLoop.Timer startReads(int readsPerSecond) {
         return clientLoop.schedulePeriodically(Duration.ofSeconds(1).dividedBy(readsPerSecond), this::startRead);
+    }
+
+    RegionStatus getGatewayStatus() {
+        return readers.getFirst().findRegionStatus().orElseThrow();
     }
 
     void startRead() {
