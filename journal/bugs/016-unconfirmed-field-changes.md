@@ -15,10 +15,10 @@ dynamic, or a matched field is mapped without that `copy_to`. `index: false` nee
 **Tests:** `MappingChangesTest`; the script `rebuild_unconfirmed_field_changes`.
 
 **Cost:** The check reads no documents, so it also refuses a change that affects none. Under a copying template, `PUT
-_mapping` now needs the same `copy_to` on a new field, which OpenSearch does not. A date field is exempt from a `string`
-template if its format prints what date detection recognizes; a value such as `"2024"` then stops being copied unconfirmed.
+_mapping` now needs the same `copy_to` on a new field, which OpenSearch does not. That includes a date field.
 
-**Rejected or tried in vain:** The first version assumed that any field may hold any JSON type. It refused Magento's addition
-of a date field, which the differential test showed.
-
-**Still open:** the script `rebuild_date_field_loses_template_copy` shows what remains, and is expected to fail.
+**Rejected or tried in vain:** Exempting a date field from a `string` template if its format prints what date detection
+recognizes. It let the differential test copy all of OpenSearch's dynamic Magento mapping, but `"2024"` is both a valid date and
+a detected string, and stopped being copied (script `rebuild_date_field_loses_template_copy`). The exemption is removed, and that
+test now expects the refusal. Failing the rebuild only for a stored value of that kind would leave later writes uncopied. Letting the
+template go on copying such values would need a new indexing version, which replicas of 0.2.0 ignore (bug 135).

@@ -11,13 +11,16 @@ that replayed it after the upgrade. Hits differed at one watermark.
 those of its generation. The step limit of bug 36 at first began a version 3, which caused bug 135.
 
 Version 1 keeps a ceiling of 16,000,000 tokens and 16 Mi filtered characters, because 0.1.0 could save a document that
-exhausts any heap. A document above it that a large heap did index still differs. So does a replica that 0.2.0 has already
-stored unindexed; a rebuild names the document.
+exhausts any heap. That first fix left two differences: a document above the ceiling that 0.1.0 did index, and one that 0.2.0 had
+already stored unindexed. Now only the oversized fields of a document are omitted. A replica also reads each commit of an earlier release
+once, its own or a peer's, and indexes the affected documents again (`OutdatedDocuments`).
 
-**Tests:** `AnalysisLimitsTest.indexesASavedDocumentThatExceedsALaterLimit`; the script `recheck_known_s9_document_unindexed`
-(90 of 90 searches agree).
+**Tests:** `AnalysisLimitsTest.indexesASavedDocumentThatExceedsALaterLimit`, `SavedDocumentTest`; the scripts
+`recheck_known_s9_document_unindexed` and `upgrade_earlier_commit_differs`, also with `--oversized`.
 
-**Cost:** Such a document can take about 256 MB of terms on a replica.
+**Cost:** Such a document can take about 256 MB of terms on a replica. The first start reads every source of a version 1 generation, and
+analyzes it if the analyzer's expansion has no bound; not measured. A search of an omitted field misses the document on every replica, and the
+log names both: the terms in `LuceneWriterTest` would take 4 GB.
 
 **Rejected or tried in vain:** Applying the limits only to records before a generation's beginning: a replica that backfills
 an old generation, or a re-seeded one, would still differ.

@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * Replays requests in the form that one shop system sends, from {@code differential/shops}. A step has a {@code request}, and a {@code body}
  * or the {@code lines} of a bulk. OpenSearch must accept each. With {@code refusal}, Tidemark must answer 400 with that text. A step with
- * {@code copy_mapping_of} adds to that index the fields that OpenSearch has mapped dynamically.
+ * {@code copy_mapping_of} adds to that index the fields that OpenSearch has mapped dynamically, {@code except} one that it names.
  */
 public final class ShopScenario {
     public static final List<String> NAMES = List.of("searchkick", "magento", "shopware");
@@ -35,7 +35,8 @@ public final class ShopScenario {
                         createObject(
                                 "properties",
                                 mappings.withObjectProperty("properties")
-                                        .without(existing.path("properties").propertyNames())));
+                                        .without(existing.path("properties").propertyNames())
+                                        .without(step.path("except").asString(""))));
             } else {
                 compareStep(servers, name, step);
             }

@@ -28,17 +28,17 @@ public final class AnalysisBudget {
 
     /** Calls {@code task}, and ends it with the exception of {@code failureFactory} after {@code stepCount} steps. */
     public static <T> T callWithin(long stepCount, Supplier<RuntimeException> failureFactory, Supplier<T> task) {
-        return new AnalysisBudget(stepCount, failureFactory, 0).callTask(task);
+        return callWithin(stepCount, failureFactory, 0, task);
+    }
+
+    static <T> T callWithin(
+            long stepCount, Supplier<RuntimeException> failureFactory, int exemptCharacterCount, Supplier<T> task) {
+        return new AnalysisBudget(stepCount, failureFactory, exemptCharacterCount).callTask(task);
     }
 
     /** Calls {@code task}, and ends it with status 400 after the steps that one document may take. */
     public static <T> T callLimited(String subject, Supplier<T> task) {
-        return callLimited(subject, MAX_STEP_COUNT, 0, task);
-    }
-
-    static <T> T callLimited(String subject, long stepCount, int exemptCharacterCount, Supplier<T> task) {
-        return new AnalysisBudget(stepCount, () -> createLimitError(subject, stepCount), exemptCharacterCount)
-                .callTask(task);
+        return callWithin(MAX_STEP_COUNT, () -> createLimitError(subject, MAX_STEP_COUNT), task);
     }
 
     public static AnalysisBudget createQueryBudget() {
@@ -80,7 +80,7 @@ public final class AnalysisBudget {
         return exemptCharacterCount;
     }
 
-    private static ApiException createLimitError(String subject, long stepCount) {
+    static ApiException createLimitError(String subject, long stepCount) {
         return ApiException.illegalArgument("the analysis of " + subject + " takes more than " + stepCount
                 + " steps; shorten its texts and tokens, or use fewer filters");
     }

@@ -83,13 +83,9 @@ final class DynamicTemplates {
         return DETECTED_DATES.countParseSteps() + templates.size() * pathLength;
     }
 
-    /** Returns the fields that receive the values of {@code field} while it is unmapped. Only a date's format tells their type. */
+    /** Returns the fields that may receive the values of {@code field} while it is unmapped. Even a date can be a string, such as "2024". */
     List<FieldMapping> listPossibleTargets(FieldMapping field) {
-        String textType =
-                field instanceof NumericMapping date && date.getTypeName().equals("date")
-                        ? detectTextType(date.getDateFormat().formatMillis(0))
-                        : "string";
-        return Stream.of(textType, "long", "double", "boolean", "date")
+        return Stream.of("string", "long", "double", "boolean", "date")
                 .flatMap(type -> listCopyTargets(field.getName(), type).stream())
                 .toList();
     }

@@ -3,5 +3,5 @@ package dev.tidemark.core.mapping;
 import java.util.function.Consumer;
 import org.apache.lucene.index.IndexableField;
 
-/** Measures the fields of a source and indexes nothing, so the terms of their texts need no check. */
+/** Receives the fields of a source without a check of the terms of their texts, which would analyze each. */
 interface FieldCounter extends Consumer<IndexableField> {}

@@ -13,8 +13,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -142,30 +144,73 @@ public final class Schema {
 
     /** Checks the tokens and steps of a new document. A source that is too short to reach either limit is not parsed. */
     public void checkLimits(String id, byte[] source) {
-        checkCounts(id, source, TokenCounter.MAX_TOKEN_COUNT, AnalysisBudget.MAX_STEP_COUNT, 0);
+        checkCounts(id, source, TokenCounter.MAX_TOKEN_COUNT, AnalysisBudget.MAX_STEP_COUNT, 0, error -> error);
+    }
+
+    /** Checks the limits up to which a saved document can be updated or rebuilt. They exceed those of a new document. */
+    public void checkSavedLimits(String id, byte[] source) {
+        checkSavedCounts(id, source, computeMaxSavedSteps(source), error -> error);
+    }
+
+    private static long computeMaxSavedSteps(byte[] source) {
+        return Math.min(MAX_SAVED_STEP_COUNT, 2 * AnalysisBudget.MAX_STEP_COUNT + SAVED_STEPS_PER_BYTE * source.length);
+    }
+
+    private void checkSavedCounts(
+            String id, byte[] source, long maxStepCount, Function<ApiException, RuntimeException> stepErrorMapper) {
+        int maxTokenCount = indexingVersion == 1 ? VERSION_1_MAX_TOKEN_COUNT : TokenCounter.MAX_TOKEN_COUNT;
+        checkCounts(id, source, maxTokenCount, maxStepCount, getExemptCharacterCount(), stepErrorMapper);
+    }
+
+    private void checkCounts(
+            String id,
+            byte[] source,
+            int maxTokenCount,
+            long maxStepCount,
+            int exemptCharacterCount,
+            Function<ApiException, RuntimeException> stepErrorMapper) {
+        if (source.length * maxTokensPerByte > maxTokenCount
+                || (maxStepCount < Long.MAX_VALUE && source.length * maxStepsPerByte > maxStepCount)) {
+            AnalysisBudget.callWithin(
+                    maxStepCount,
+                    () -> stepErrorMapper.apply(AnalysisBudget.createLimitError("document [" + id + "]", maxStepCount)),
+                    exemptCharacterCount,
+                    () -> countFields(id, source, new TokenCounter(id, analyzer, maxTokenCount)));
+        }
+    }
+
+    /** Returns the fields that a replica omits from a document of indexing version 1, whose terms could exhaust its heap. */
+    private Set<String> findOversizedFields(String id, byte[] source, long maxStepCount) {
+        try {
+            checkSavedCounts(id, source, maxStepCount, error -> new StepLimitException(error.getReason()));
+            return Set.of();
+        } catch (ApiException e) {
+            if (indexingVersion > 1) {
+                throw e;
+            }
+            OversizedFieldCounter counter = new OversizedFieldCounter(
+                    () -> new TokenCounter(id, analyzer, VERSION_1_MAX_TOKEN_COUNT / fields.size()));
+            countFields(id, source, counter);
+            return counter.getOversizedNames();
+        }
     }
 
     /**
-     * Checks the limits up to which a replica indexes a document. Those of a new document would leave a saved one unindexed on the
-     * replicas that a later build replays or backfills.
+     * Returns whether an earlier release may have indexed {@code put} differently, under indexing version 1. Release 0.1.0 omitted no
+     * field. Release 0.2.0 applied the limits of a new document, which matters only if the replica {@code hasUnindexedDocuments}.
      */
-    public void checkSavedLimits(String id, byte[] source) {
-        checkCounts(
-                id,
-                source,
-                indexingVersion == 1 ? VERSION_1_MAX_TOKEN_COUNT : TokenCounter.MAX_TOKEN_COUNT,
-                Math.min(
-                        MAX_SAVED_STEP_COUNT, 2 * AnalysisBudget.MAX_STEP_COUNT + SAVED_STEPS_PER_BYTE * source.length),
-                getExemptCharacterCount());
-    }
-
-    private void checkCounts(String id, byte[] source, int maxTokenCount, long maxStepCount, int exemptCharacterCount) {
-        if (source.length * maxTokensPerByte > maxTokenCount || source.length * maxStepsPerByte > maxStepCount) {
-            AnalysisBudget.callLimited(
-                    "document [" + id + "]",
-                    maxStepCount,
-                    exemptCharacterCount,
-                    () -> countFields(id, source, new TokenCounter(id, analyzer, maxTokenCount)));
+    public boolean requiresReindexing(Put put, boolean hasUnindexedDocuments) {
+        try {
+            if (hasUnindexedDocuments) {
+                checkCounts(put.id(), put.source(), TokenCounter.MAX_TOKEN_COUNT, Long.MAX_VALUE, 0, error -> error);
+                checkMembers(put.id(), put.source(), Integer.MAX_VALUE, true);
+            } else {
+                checkSavedCounts(put.id(), put.source(), Long.MAX_VALUE, error -> error);
+            }
+            return false;
+        } catch (ApiException | StackOverflowError | IllegalStateException _) {
+            // A stack overflow leaves the thread's token stream open, so that its next use throws.
+            return true;
         }
     }
 
@@ -203,21 +248,38 @@ public final class Schema {
 
     /** Returns the Lucene document of {@code put}, whose source has passed validation under some schema. */
     public List<IndexableField> createDocument(Put put) {
-        return createDocument(put, SourceParser.ENFORCE_STRICT);
+        checkSavedLimits(put.id(), put.source());
+        return createDocument(put, false, SourceParser.ENFORCE_STRICT);
     }
 
-    /** As {@link #createDocument(Put)}, but skips a field that {@code dynamic: strict} forbids, and reports it. */
-    public List<IndexableField> createDocument(Put put, Consumer<ApiException> onStrictViolation) {
-        return addFields(put.id(), put.source(), StoredDocuments.createUnindexedDocument(put), onStrictViolation);
-    }
-
-    private List<IndexableField> addFields(
-            String id, byte[] source, List<IndexableField> document, Consumer<ApiException> onStrictViolation) {
+    /**
+     * As {@link #createDocument(Put)}, but omits a field that {@code dynamic: strict} forbids or that is oversized, and reports it.
+     *
+     * @param limitsSteps whether to throw a {@link StepLimitException} beyond the steps of {@link #checkSavedLimits}
+     */
+    public List<IndexableField> createDocument(Put put, boolean limitsSteps, Consumer<ApiException> onOmittedField) {
         return callUnlimited(() -> {
-            checkSavedLimits(id, source);
-            SourceParser.parseSource(root, id, source, Integer.MAX_VALUE, document::add, onStrictViolation);
+            List<IndexableField> document = StoredDocuments.createUnindexedDocument(put);
+            Set<String> omittedNames = findOversizedFields(
+                    put.id(), put.source(), limitsSteps ? computeMaxSavedSteps(put.source()) : Long.MAX_VALUE);
+            Consumer<IndexableField> collector = document::add;
+            if (!omittedNames.isEmpty()) {
+                onOmittedField.accept(ApiException.illegalArgument("its fields " + omittedNames
+                        + " are omitted, because it has more than " + VERSION_1_MAX_TOKEN_COUNT + " tokens or "
+                        + VERSION_1_MAX_CHARACTER_COUNT + " filtered characters"));
+                collector = createCollector(document, omittedNames);
+            }
+            SourceParser.parseSource(root, put.id(), put.source(), Integer.MAX_VALUE, collector, onOmittedField);
             return document;
         });
+    }
+
+    private static FieldCounter createCollector(List<IndexableField> values, Set<String> omittedNames) {
+        return field -> {
+            if (!omittedNames.contains(field.name())) {
+                values.add(field);
+            }
+        };
     }
 
     /** Returns the values of the mapped fields of a stored source; none if the document is stored unindexed. */
@@ -227,7 +289,15 @@ public final class Schema {
 
     private List<IndexableField> listFieldValues(String id, byte[] source, Consumer<ApiException> onStrictViolation) {
         try {
-            return addFields(id, source, new ArrayList<>(), onStrictViolation);
+            return callUnlimited(() -> {
+                List<IndexableField> values = new ArrayList<>();
+                // Under a later version, every document of a searchable generation is within the limits.
+                Set<String> omittedNames =
+                        indexingVersion == 1 ? findOversizedFields(id, source, Long.MAX_VALUE) : Set.of();
+                SourceParser.parseSource(
+                        root, id, source, Integer.MAX_VALUE, createCollector(values, omittedNames), onStrictViolation);
+                return values;
+            });
         } catch (ApiException _) {
             return List.of();
         }

@@ -2,6 +2,7 @@ package dev.tidemark.index.lucene;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StepLimitException;
 import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.index.memory.MemoryReader;
@@ -52,12 +53,15 @@ final class BufferSegment extends MutableSegment {
 
     /**
      * Adds a document whose id has no live document. One that cannot be indexed is stored unindexed (I2). {@code onUnindexed} also
-     * receives a violation of {@code dynamic: strict}, which leaves only that field unindexed.
+     * receives the reason for which a single field is omitted. With {@code limitsSteps}, it may throw a {@link StepLimitException}.
      */
-    void addDocument(DocumentRecord.Put put, BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed)
+    void addDocument(
+            DocumentRecord.Put put, boolean limitsSteps, BiConsumer<DocumentRecord.Put, RuntimeException> onUnindexed)
             throws IOException {
         try {
-            indexDocumentWithRetry(put).ifPresent(violation -> onUnindexed.accept(put, violation));
+            indexDocumentWithRetry(put, limitsSteps).ifPresent(violation -> onUnindexed.accept(put, violation));
+        } catch (StepLimitException e) {
+            throw e;
         } catch (RuntimeException e) {
             onUnindexed.accept(put, e);
             addFields(StoredDocuments.createUnindexedDocument(put));
@@ -68,11 +72,12 @@ final class BufferSegment extends MutableSegment {
      * Whether an analysis overflows the stack depends on the JIT compiler, so it must not decide what a replica indexes. An overflow
      * can also leave this thread's token stream open, which Lucene reports as an {@link IllegalStateException} at its next use.
      */
-    private Optional<ApiException> indexDocumentWithRetry(DocumentRecord.Put put) throws IOException {
+    private Optional<ApiException> indexDocumentWithRetry(DocumentRecord.Put put, boolean limitsSteps)
+            throws IOException {
         try {
-            return indexDocument(put);
+            return indexDocument(put, limitsSteps);
         } catch (StackOverflowError | IllegalStateException _) {
-            FutureTask<Optional<ApiException>> retry = new FutureTask<>(() -> indexDocument(put));
+            FutureTask<Optional<ApiException>> retry = new FutureTask<>(() -> indexDocument(put, limitsSteps));
             // An interrupt must not end the wait while the other thread changes the segment.
             CompletableFuture.runAsync(
                             retry, Thread.ofPlatform().name("index-large-stack").stackSize(RETRY_STACK_BYTES)::start)
@@ -87,11 +92,12 @@ final class BufferSegment extends MutableSegment {
         }
     }
 
-    /** Returns the first violation of {@code dynamic: strict}. */
-    private Optional<ApiException> indexDocument(DocumentRecord.Put put) throws IOException {
+    /** Returns the first reason for which a field is omitted. */
+    private Optional<ApiException> indexDocument(DocumentRecord.Put put, boolean limitsSteps) throws IOException {
         AtomicReference<ApiException> firstViolation = new AtomicReference<>();
         return schema.callUnlimited(() -> {
-            addFields(schema.createDocument(put, violation -> firstViolation.compareAndSet(null, violation)));
+            addFields(schema.createDocument(
+                    put, limitsSteps, violation -> firstViolation.compareAndSet(null, violation)));
             return Optional.ofNullable(firstViolation.get());
         });
     }

@@ -102,7 +102,8 @@ final class BufferedIndex {
     }
 
     /** Waits for the previous flush if the buffer exceeds {@code maxBufferBytes} before that has ended. */
-    void applyRecord(DocumentRecord record, boolean absent, long maxBufferBytes) throws IOException {
+    void applyRecord(DocumentRecord record, boolean absent, boolean limitsSteps, long maxBufferBytes)
+            throws IOException {
         CpuScheduler.yieldCpu();
         Term id = StoredDocuments.createIdTerm(record.id());
         int docId = buffer.findLiveDocId(id.bytes(), IdFilter.hashId(id.bytes()));
@@ -112,7 +113,7 @@ final class BufferedIndex {
             deleteDocument(id, segments);
         }
         if (record instanceof DocumentRecord.Put put) {
-            buffer.addDocument(put, onUnindexed);
+            buffer.addDocument(put, limitsSteps, onUnindexed);
         }
         if (getBufferedBytes() > maxBufferBytes) {
             startFlush(buffer.isSearchable());

@@ -42,6 +42,7 @@ final class CommitFiles {
         SegmentInfos commit = new SegmentInfos(source.getIndexCreatedVersionMajor());
         // A writer that starts from the commit must not reuse a segment name.
         commit.counter = source.counter;
+        OutdatedDocuments.markCommit(commit);
         List<String> segmentFiles = new ArrayList<>();
         List<LeafReader> bufferedLeaves = new ArrayList<>();
         for (LeafReader leaf : snapshot.getLeaves()) {

@@ -3,6 +3,7 @@ package dev.tidemark.index.lucene;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
 import dev.tidemark.core.mapping.Schema;
+import dev.tidemark.core.mapping.StoredDocuments;
 import dev.tidemark.core.runtime.FileDisk;
 import dev.tidemark.core.runtime.StateFile;
 import dev.tidemark.index.memory.Vocabularies;
@@ -23,6 +24,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -106,6 +108,9 @@ final class LuceneShardStorage implements ShardStorage {
                 IOUtils.rm(child);
             }
         }
+        for (int i = 0; i < commits.size(); i++) {
+            commits.set(i, reindexOutdatedDocuments(commits.get(i)));
+        }
         return commits;
     }
 
@@ -138,7 +143,8 @@ final class LuceneShardStorage implements ShardStorage {
         try (Directory directory = openCommitDirectory(commit.id())) {
             BufferSegment buffer = new BufferSegment(Schema.of(layout), new Vocabularies(), null);
             // The commit's state already names any document that cannot be indexed.
-            BufferedRecordFile.readRecords(directory, shard.indexId(), put -> buffer.addDocument(put, (_, _) -> {}));
+            BufferedRecordFile.readRecords(
+                    directory, shard.indexId(), put -> buffer.addDocument(put, false, (_, _) -> {}));
             DirectoryReader reader = node.getMappingBudget().reserveMappings(DirectoryReader.open(directory));
             List<LeafReader> leaves = new ArrayList<>(LuceneSnapshot.listLeaves(reader));
             node.warmSegments(shard, leaves);
@@ -274,12 +280,40 @@ final class LuceneShardStorage implements ShardStorage {
             directory.syncMetaData();
         }
         getStateFile(commitId).writeValue(state);
-        return new Commit(commitId, state);
+        return reindexOutdatedDocuments(new Commit(commitId, state));
     }
 
     @Override
     public void close() {
         writers.forEach(LuceneWriter::destroy);
+    }
+
+    /** Returns {@code commit}, or replaces it with one in which each document is indexed as a replay would index it. */
+    private Commit reindexOutdatedDocuments(Commit commit) throws IOException {
+        Commit reindexed;
+        try (Directory directory = openCommitDirectory(commit.id())) {
+            List<String> ids = OutdatedDocuments.listIds(directory, layout, commit.state());
+            if (ids.isEmpty()) {
+                return commit;
+            }
+            LOG.info(
+                    "Shard {} reindexes {} documents that an earlier release indexed under other limits",
+                    shard,
+                    ids.size());
+            try (DirectoryReader reader = DirectoryReader.open(directory);
+                    ShardWriter writer = openWriter(commit)) {
+                for (String id : ids) {
+                    writer.applyRecord(
+                            Objects.requireNonNull(StoredDocuments.findDocument(reader, shard.indexId(), id)),
+                            ShardWriter.Mode.LIVE);
+                }
+                try (Snapshot snapshot = writer.openSnapshot()) {
+                    reindexed = writeCommit(snapshot, commit.state(), null);
+                }
+            }
+        }
+        deleteCommit(commit.id());
+        return reindexed;
     }
 
     /** Returns nothing for an incomplete, corrupt or unreadable commit. Other errors may be transient. */

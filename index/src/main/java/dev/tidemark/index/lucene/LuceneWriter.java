@@ -69,6 +69,7 @@ final class LuceneWriter implements ShardWriter {
     private final Object syncLock = new Object();
     private Set<String> syncedFiles = Set.of();
     private volatile @Nullable String unindexedDocumentError;
+    private volatile boolean limitsSteps;
     private volatile long segmentBytes;
     private volatile long bufferBytes = MAX_BUFFER_BYTES;
 
@@ -112,12 +113,17 @@ final class LuceneWriter implements ShardWriter {
     public synchronized void applyRecord(DocumentRecord record, Mode mode) throws IOException {
         BufferedIndex index = getIndex();
         if (mode == Mode.LIVE) {
-            index.applyRecord(record, false, computeMaxBufferBytes());
+            index.applyRecord(record, false, limitsSteps, computeMaxBufferBytes());
             return;
         }
         setBackfilling(true);
         index.makeFlushOnly();
-        index.applyRecord(record, mode == Mode.BACKFILL_ABSENT, node.getBackfillBufferBytes());
+        index.applyRecord(record, mode == Mode.BACKFILL_ABSENT, limitsSteps, node.getBackfillBufferBytes());
+    }
+
+    @Override
+    public void setLimitsSteps(boolean limitsSteps) {
+        this.limitsSteps = limitsSteps;
     }
 
     @Override

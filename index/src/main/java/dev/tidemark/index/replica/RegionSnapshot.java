@@ -144,6 +144,16 @@ final class RegionSnapshot {
                         .isEmpty();
     }
 
+    /**
+     * Returns whether a stored document can still fail the rebuild of {@code shard}: no region has switched to its generation as of the
+     * point. A later catalog would not do, because a backfill may still read a document that was deleted before that cutover.
+     */
+    boolean isRebuildRevocable(ShardId shard) {
+        IndexMetadata index = pointIndexes.get(shard.indexId());
+        return isBackground(shard)
+                && (index == null || !index.activeGenerations().containsValue(shard.generation()));
+    }
+
     boolean isReadAtPoint(ShardId shard) {
         return findPointGeneration(shard).isPresent();
     }

@@ -5,6 +5,7 @@ import dev.tidemark.channel.readpoint.ReplicaStatus;
 import dev.tidemark.core.catalog.Generation;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.catalog.ShardId;
+import dev.tidemark.core.mapping.StepLimitException;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.index.apply.HeldTick;
 import dev.tidemark.index.config.IndexSettings;
@@ -189,7 +190,7 @@ public final class ReplicaManager {
                     && !retainedReaders.listTicks(shard).isEmpty();
             retainedReaders.releaseShard(shard);
             if (reportsRetainedTicks) {
-                reportFailure(shard);
+                reportFailure(shard, null);
             }
         });
     }
@@ -403,9 +404,9 @@ public final class ReplicaManager {
                                 && !findReplica(other).map(Replica::hasCaughtUp).orElse(false));
     }
 
-    private void reportFailure(ShardId shard) {
+    private void reportFailure(ShardId shard, @Nullable String rebuildError) {
         link.updateReplica(new ReplicaStatus(
-                shard, ReplicaStatus.State.FAILED, retainedReaders.listTicks(shard), 0, 0, 0, 0, 0, null));
+                shard, ReplicaStatus.State.FAILED, retainedReaders.listTicks(shard), 0, 0, 0, 0, 0, rebuildError));
     }
 
     private void closeReplica(ShardId shard, Slot slot) {
@@ -483,7 +484,7 @@ public final class ReplicaManager {
             retainedReaders.pruneTicks(
                     shard, pointHistory.getRecentSeqNo(), getRegion().getPointSeqNo());
             stopReplica(shard, slot);
-            reportFailure(shard);
+            reportFailure(shard, cause instanceof StepLimitException ? cause.getMessage() : null);
         }
     }
 }

@@ -136,6 +136,9 @@ final class ShardFeed implements ShardApplier.Owner {
     /** Revises the plan for a replica that is not exact. With {@code idle}, the read point has stopped moving. */
     void update(RestoreBudget budget, boolean idle) {
         RegionSnapshot region = regionSupplier.get();
+        if (writer != null) {
+            writer.setLimitsSteps(region.isRebuildRevocable(shard));
+        }
         if (phase instanceof Streaming(ShardApplier applier) && idle) {
             applier.maybeReopenTick();
         }

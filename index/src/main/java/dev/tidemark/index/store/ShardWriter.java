@@ -19,6 +19,9 @@ public interface ShardWriter extends AutoCloseable {
     /** Replaces or deletes the document. A document that cannot be indexed is stored unindexed (I2). */
     void applyRecord(DocumentRecord record, Mode mode) throws IOException;
 
+    /** While set, {@link #applyRecord} throws a {@code StepLimitException} for an analysis that may never end. It does not block. */
+    default void setLimitsSteps(boolean limitsSteps) {}
+
     /** Names the first document that this writer, or the commit that it started from, stored unindexed. */
     @Nullable
     String getUnindexedDocumentError();

@@ -75,7 +75,10 @@ class BufferedIndexTest {
         resources.add(writer);
         for (int seqNo = 1; seqNo <= documentCount; seqNo++) {
             index.applyRecord(
-                    new DocumentRecord.Put(seqNo, 1, "id" + seqNo, 1, "{}".getBytes(UTF_8)), true, Long.MAX_VALUE);
+                    new DocumentRecord.Put(seqNo, 1, "id" + seqNo, 1, "{}".getBytes(UTF_8)),
+                    true,
+                    false,
+                    Long.MAX_VALUE);
         }
         return index;
     }
