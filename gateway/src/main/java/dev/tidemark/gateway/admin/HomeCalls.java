@@ -26,7 +26,9 @@ public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Durat
 
     CompletableFuture<CatalogResponse> callOnce(
             RestRequest request, CatalogChange change, CatalogChangeSender.Arrival arrival) {
-        return request.cancelOnDisconnect(changeSender.sendChange(change, getLeaderTimeout(request), arrival));
+        Duration timeout = getLeaderTimeout(request);
+        return request.confirmConnection()
+                .thenCompose(_ -> request.cancelOnDisconnect(changeSender.sendChange(change, timeout, arrival)));
     }
 
     /** For reads only: a transmission may reach the leader after the response. */

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,7 @@ final class HttpExchange {
 
     private final Environment environment;
     private final HttpRequest head;
+    private final EventExecutor ioThread;
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<RestResponse> response = new CompletableFuture<>();
     private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
@@ -59,7 +61,8 @@ final class HttpExchange {
     private boolean received;
     private boolean authenticated;
 
-    HttpExchange(Environment environment, HttpRequest head) {
+    HttpExchange(Environment environment, HttpRequest head, EventExecutor ioThread) {
+        this.ioThread = ioThread;
         this.environment = environment;
         this.head = head;
         try {
@@ -254,7 +257,8 @@ final class HttpExchange {
                 admitted.route(),
                 body.toByteArray(),
                 admitted.reservation(),
-                disconnection);
+                disconnection,
+                ioThread);
         return admitted.route().handler().handleRequest(request);
     }
 

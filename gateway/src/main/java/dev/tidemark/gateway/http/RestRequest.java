@@ -4,11 +4,13 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.config.Units;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -26,6 +28,7 @@ public final class RestRequest {
     private final byte[] body;
     private final RequestBudget.Reservation reservation;
     private final CompletableFuture<Void> disconnection;
+    private final EventExecutor ioThread;
 
     RestRequest(
             AccessControl accessControl,
@@ -34,7 +37,8 @@ public final class RestRequest {
             Route route,
             byte[] body,
             RequestBudget.Reservation reservation,
-            CompletableFuture<Void> disconnection) {
+            CompletableFuture<Void> disconnection,
+            EventExecutor ioThread) {
         this.accessControl = accessControl;
         this.head = head;
         this.target = target;
@@ -42,6 +46,7 @@ public final class RestRequest {
         this.body = body;
         this.reservation = reservation;
         this.disconnection = disconnection;
+        this.ioThread = ioThread;
     }
 
     /** Returns the value of a path variable of the route, such as {@code "{id}"}, or null if the route lacks it. */
@@ -191,6 +196,23 @@ public final class RestRequest {
     public <T> CompletableFuture<T> cancelOnDisconnect(CompletableFuture<T> future) {
         disconnection.thenRun(() -> future.cancel(false));
         return future;
+    }
+
+    /**
+     * Completes on the I/O thread, and fails if the connection was closed before this call. After a pause of the process, a request and
+     * the close that abandoned it wait in the socket together, and {@link #isDisconnected} is false until the next poll.
+     */
+    public CompletableFuture<Void> confirmConnection() {
+        CompletableFuture<Void> polled = new CompletableFuture<>();
+        // Netty polls its sockets between a task and any task that this one schedules.
+        ioThread.execute(() -> {
+            var _ = ioThread.schedule(() -> polled.complete(null), 1, TimeUnit.MILLISECONDS);
+        });
+        return polled.thenRun(() -> {
+            if (isDisconnected()) {
+                throw ApiException.unavailable("the connection is closed");
+            }
+        });
     }
 
     public boolean isDisconnected() {

@@ -146,8 +146,9 @@ final class DeleteByQuery {
                             search.set("search_after", hits.getLast().get("sort"));
                             List<WriteOperation> deletes =
                                     hits.stream().map(this::createDelete).toList();
-                            return forwarder
-                                    .sendOperations(deletes, options)
+                            // The snapshot of an abandoned request may hold what its client has written since.
+                            return request.confirmConnection()
+                                    .thenComposeAsync(_ -> forwarder.sendOperations(deletes, options), workers)
                                     .thenComposeAsync(
                                             results -> {
                                                 countResults(deletes, results);

@@ -43,6 +43,7 @@ class HttpServerTest {
 
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private final BlockingQueue<CompletableFuture<RestResponse>> heldResponses = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Boolean> confirmations = new LinkedBlockingQueue<>();
     private HttpServer server;
     private RawConnection connection;
 
@@ -56,7 +57,17 @@ class HttpServerTest {
                 request -> CompletableFuture.completedFuture(RestResponse.ofJson(200, request.getBody()));
         Route.Handler echoId = request -> CompletableFuture.completedFuture(
                 RestResponse.ofJson(200, Json.MAPPER.getNodeFactory().stringNode(request.getPathVariable("{id}"))));
+        // It blocks the I/O thread, as a pause of the process would.
+        Route.Handler confirm = request -> {
+            CompletableFuture<RestResponse> resumed = new CompletableFuture<>();
+            heldResponses.add(resumed);
+            RestResponse response = resumed.join();
+            return request.confirmConnection()
+                    .whenComplete((_, failure) -> confirmations.add(failure == null))
+                    .thenApply(_ -> response);
+        };
         List<Route> routes = List.of(
+                Route.of("POST /_confirm", Access.WRITE, Set.of(), confirm),
                 Route.of("POST /_echo", Access.READ, Set.of(), echoBody).withBody(),
                 Route.of(
                                 "POST /_parse",
@@ -121,6 +132,20 @@ class HttpServerTest {
             Thread.sleep(50);
         }
         stopping.join();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void confirmsOnlyAConnectionWithoutAnUnreadClose(boolean open) throws Exception {
+        startServer(Map.of());
+        connection.sendRequest("POST /_confirm", "");
+        CompletableFuture<RestResponse> resumed = heldResponses.take();
+        if (!open) {
+            connection.close();
+        }
+        resumed.complete(createResponse("1"));
+
+        assertThat(confirmations.take()).isEqualTo(open);
     }
 
     private double readGauge(String name) {
