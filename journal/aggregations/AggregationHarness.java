@@ -15,7 +15,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.nio.file.*;
 import java.util.*;
-import java.util.concurrent.Semaphore;
 
 /**
  * As ../batch-executor/SearchHarness.java, with the same arguments, but with writes at each tick, with the gateway's
@@ -116,7 +115,7 @@ public final class AggregationHarness {
         SearchLimits limits = SearchHarness.LIMITS;
         List<ShardView> views = List.of(shard);
         ShardSearchRequest request = new ShardSearchRequest(0, 0, "listings", List.of(SearchHarness.SHARD), body, 0, false);
-        try (FetchBudget budget = new FetchBudget(limits, new Semaphore(1)); var _ = shard.cache.openLease();
+        try (FetchBudget budget = new FetchBudget(limits, new LargeReadPermits(1)); var _ = shard.cache.openLease();
                 var generator = Json.MAPPER.createGenerator(new ReservingOutput(_ -> {}))) {
             List<Segment> segments = Segment.listSegments(views, shard.cache, (_, failure) -> failure.printStackTrace());
             ShardSearchResponse response = Json.BINARY_MAPPER.readValue(Json.BINARY_MAPPER.writeValueAsBytes(

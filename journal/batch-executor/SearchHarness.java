@@ -19,7 +19,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.nio.file.*;
 import java.util.*;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
@@ -126,7 +125,7 @@ public final class SearchHarness implements ShardView {
         cachedShard = searchCount++ % SEARCHES_PER_TICK == 0 ? null : cachedShard;
         List<ShardView> views = List.of(this);
         ShardSearchRequest request = new ShardSearchRequest(0, 0, "listings", List.of(SHARD), body, 0, false);
-        try (FetchBudget budget = new FetchBudget(LIMITS, new Semaphore(1))) {
+        try (FetchBudget budget = new FetchBudget(LIMITS, new LargeReadPermits(1))) {
             List<Segment> segments = Segment.listSegments(views, cache, (_, failure) -> failure.printStackTrace());
             Json.BINARY_MAPPER.writeValueAsBytes(
                     new NodeSearch(request, views, segments, LIMITS, new SearchDeadline(loop, LIMITS.timeout()), budget, aggregationCache).executeSearch());

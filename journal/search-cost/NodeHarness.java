@@ -11,7 +11,6 @@ import dev.tidemark.index.search.cache.*;
 import dev.tidemark.index.store.*;
 import java.nio.file.Path;
 import java.util.*;
-import java.util.concurrent.Semaphore;
 import java.util.function.*;
 import org.apache.lucene.search.IndexSearcher;
 
@@ -82,7 +81,7 @@ public final class NodeHarness implements ToIntFunction<byte[]> {
             lastExpiryNanos = System.nanoTime();
         }
         ShardSearchRequest request = new ShardSearchRequest(0, 0, "listings", List.of(), body, 0, false);
-        try (FetchBudget budget = new FetchBudget(LIMITS, new Semaphore(1))) {
+        try (FetchBudget budget = new FetchBudget(LIMITS, new LargeReadPermits(1))) {
             List<Segment> segments = Segment.listSegments(views, cache, (_, failure) -> failure.printStackTrace());
             ShardSearchResponse response =
                     new NodeSearch(request, views, segments, LIMITS, new SearchDeadline(loop, LIMITS.timeout()), budget, aggregationCache).executeSearch();

@@ -4,6 +4,7 @@ Arguments: SEED [LOCAL_UP_OPTIONS]
 """
 import collections, heapq, json, random, sys, time
 from concurrent.futures import ThreadPoolExecutor
+from typing import Iterable
 from harness import Cluster, run_reproduction, send_request
 from history_support import require_status, wait_for_green
 from rebuild_support import wait_for_rebuild_state
@@ -23,11 +24,11 @@ MAPPINGS = {
 }
 
 
-def create_word():
+def create_word() -> str:
     return f"w{int(draw.paretovariate(0.5)) % 3000}"
 
 
-def create_source(n):
+def create_source(n: int) -> dict:
     source = {
         "n": n,
         "price": draw.randrange(1000),
@@ -40,7 +41,7 @@ def create_source(n):
     return source
 
 
-def send_changes(url, changes):
+def send_changes(url: str, changes: list) -> None:
     for start in range(0, len(changes), 4000):
         batch = changes[start : start + 4000]
         text = "".join(
@@ -56,7 +57,7 @@ def send_changes(url, changes):
                 documents[n] = s
 
 
-def build_postings():
+def build_postings() -> dict:
     postings = collections.defaultdict(set)
     for n, s in documents.items():
         words = s["title"].split()
@@ -72,8 +73,8 @@ def build_postings():
     return postings
 
 
-def create_query(postings, all_ids, depth):
-    def union_values(field, values):
+def create_query(postings: dict, all_ids: set, depth: int) -> tuple[dict, set]:
+    def union_values(field: str, values: Iterable) -> set:
         return set().union(*(postings[field, v] for v in values))
 
     kind = draw.randrange(14 if depth else 9)
@@ -122,7 +123,7 @@ def create_query(postings, all_ids, depth):
     return {"bool": clauses}, matches
 
 
-def check_searches(cluster, phase, seconds):
+def check_searches(cluster: Cluster, phase: str, seconds: float) -> list[str]:
     url = cluster.get_url()
     require_status(send_request("POST", f"{url}/_refresh"), 200)
     postings, all_ids, violations, count = build_postings(), set(documents), [], 0
@@ -187,7 +188,7 @@ def check_searches(cluster, phase, seconds):
     return violations[:5]
 
 
-def run_campaign():
+def run_campaign() -> list[str]:
     with Cluster("--regions", 1, *sys.argv[2:]) as cluster:
         url = cluster.get_url()
         require_status(

@@ -21,6 +21,7 @@ import sys
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any, Iterable
 
 UNKNOWN_SOURCE = "unknown"  # a live document whose source is not derivable from the acknowledged writes
 MAX_LAG_SECONDS = 3
@@ -43,28 +44,28 @@ class Document:
     unknown_operations: list = field(default_factory=list)
     unsaved_operations: list = field(default_factory=list)
 
-    def find_record(self, watermark):
+    def find_record(self, watermark: int) -> Record:
         return self.records[bisect.bisect_right(self.records, watermark, key=lambda r: r.seq_no) - 1]
 
 
 class PrefixMaximum:
     """Answers: what is the maximum value among the entries (time, value, payload) before a time?"""
 
-    def __init__(self, entries):
+    def __init__(self, entries: Iterable) -> None:
         entries = sorted(entries, key=lambda entry: entry[0])
         self.times = [entry[0] for entry in entries]
         self.maxima = list(itertools.accumulate(entries, lambda a, b: b if b[1] > a[1] else a))
 
-    def find_maximum(self, time):
+    def find_maximum(self, time: float) -> tuple:
         count = bisect.bisect_left(self.times, time)
         return self.maxima[count - 1][1:] if count else (0, None)
 
-    def find_first_time_above(self, value):
+    def find_first_time_above(self, value: Any) -> float:
         position = bisect.bisect_right(self.maxima, value, key=lambda entry: entry[1])
         return self.times[position] if position < len(self.times) else math.inf
 
 
-def apply_operation(operation, record, settings):
+def apply_operation(operation: dict, record: Record, settings: dict) -> tuple:
     """Returns (status, result, version, source) by the table in docs/writes.md; result is None for a failure."""
     conditions, action = operation.get("conditions", {}), operation["action"]
     is_live, is_deleted = record.source is not None, record.source is None and record.seq_no > 0
@@ -99,12 +100,12 @@ def apply_operation(operation, record, settings):
     return (200, "updated", version, operation["source"]) if is_live else (201, "created", version, operation["source"])
 
 
-def get_token(operation):
+def get_token(operation: dict) -> Any:
     return operation.get("source", {}).get("token") or operation.get("patch", {}).get("patch")
 
 
 class Checker:
-    def __init__(self, events):
+    def __init__(self, events: list[dict]) -> None:
         self.events = defaultdict(list)
         for event in events:
             self.events[event["type"]].append(event)
@@ -115,17 +116,17 @@ class Checker:
         for read in self.reads:
             read["watermark"] = int(read["headers"][0])
 
-    def format_event(self, event):
+    def format_event(self, event: dict) -> str:
         origin = self.meta["start"]
         return (
             f"[{event['start'] - origin:.2f}-{event['end'] - origin:.2f}s {event['node']} "
             f"{event.get('kind', event['type'])} {event.get('index', '')} {event.get('parameters') or ''}]"
         )
 
-    def add_violation(self, rule, event, message):
+    def add_violation(self, rule: str, event: dict, message: str) -> None:
         self.violations[rule].append(f"{self.format_event(event)} {message}")
 
-    def iterate_observations(self, view):
+    def iterate_observations(self, view: dict) -> Iterable[tuple]:
         """Yields (document key, [id, seq_no, version, source] or None) for each id that the view covers."""
         if "documents" in view:
             found, size = {entry[0]: entry for entry in view["documents"]}, self.meta["group_size"]
@@ -134,7 +135,7 @@ class Checker:
             ):
                 yield (view["index"], document_id), found.get(document_id)
 
-    def collect_writes(self):
+    def collect_writes(self) -> None:
         owners, acknowledgements = {}, []
         for write in self.events["write"]:
             last_seq_no = 0
@@ -167,12 +168,12 @@ class Checker:
         self.later_writes = PrefixMaximum((-o["write"]["start"], -seq_no, o) for seq_no, o in owners.items())
         self.owners = owners
 
-    def find_seq_no_range(self, operation):
+    def find_seq_no_range(self, operation: dict) -> tuple:
         """Returns the exclusive bounds of the seq_no that the operation can have taken."""
         negated, later = self.later_writes.find_maximum(-operation.get("deadline", operation["write"]["end"]))
         return self.committed.find_maximum(operation["write"]["start"])[0], -negated if later else math.inf
 
-    def resolve_unknown_writes(self):
+    def resolve_unknown_writes(self) -> None:
         for read in self.reads:
             for view in read["views"]:
                 for document_id, seq_no, version, source in view.get("documents", []):
@@ -193,7 +194,7 @@ class Checker:
                     document.records.append(Record(seq_no, version, source, operation))
                     self.statistics["unknown writes observed"] += 1
 
-    def check_document(self, key, document):
+    def check_document(self, key: tuple, document: Document) -> None:
         settings = self.meta["indexes"][key[0]]["settings"]
         document.records.sort(key=lambda record: record.seq_no)
         ranges = [(*self.find_seq_no_range(o), o) for o in document.unknown_operations]
@@ -263,7 +264,7 @@ class Checker:
                     f"gives {actual} {operation.get('error', '')}",
                 )
 
-    def check_view(self, read, view):
+    def check_view(self, read: dict, view: dict) -> None:
         watermark = read["watermark"]
         if view.get("partial"):
             self.add_violation("RD-10 partial result", read, "")
@@ -314,7 +315,7 @@ class Checker:
                     f"{key}: absent at {record.absent_watermark}, present at {record.confirmed_watermark}",
                 )
 
-    def check_totals(self):
+    def check_totals(self) -> None:
         """Compares whole-index counts and aggregations with the model; each ambiguous document widens the bounds."""
         steps, answers = [], {}
         for (index, _), document in self.documents.items():
@@ -347,7 +348,7 @@ class Checker:
                 if answers.setdefault((index, watermark, name), actual) != actual:
                     self.add_violation("RD-01 two totals at one watermark", first, f"{name} at {watermark}: {actual}")
 
-    def check_labels(self, read):
+    def check_labels(self, read: dict) -> None:
         watermark, (_, generation, lag_text, stale_text), parameters = (
             read["watermark"],
             read["headers"],
@@ -381,7 +382,7 @@ class Checker:
         if lag > MAX_LAG_SECONDS and not read["pit"] and not self.is_excused(read, read["start"] - lag, True):
             self.suspects[f"BR-02 lag in {read['region']}"].append((read, lag))
 
-    def check_real_time_order(self):
+    def check_real_time_order(self) -> None:
         reads = [read for read in self.reads if not read["pit"]]
         for region in {read["region"] for read in reads}:
             regional = [read for read in reads if read["region"] == region]
@@ -429,10 +430,10 @@ class Checker:
                         )
         self.statistics["generations"] = len(shard_counts)
 
-    def list_faults(self, start, end):
+    def list_faults(self, start: float, end: float) -> list[dict]:
         return [fault for fault in self.events["fault"] if fault["start"] <= end and start <= fault["end"] + 0.5]
 
-    def is_excused(self, event, start, needs_home):
+    def is_excused(self, event: dict, start: float, needs_home: bool) -> bool:
         for fault in self.list_faults(start, event["end"]):
             affects_path = fault["region"] == event["region"] or (needs_home and fault["region"] == self.meta["home"])
             if (
@@ -443,7 +444,7 @@ class Checker:
                 return True
         return False
 
-    def check_availability(self):
+    def check_availability(self) -> None:
         for event in self.events["read"] + self.events["write"]:
             is_write = event["type"] == "write"
             if event.get("pit") or {"generation", "timeout"} & event["parameters"].keys():
@@ -473,7 +474,7 @@ class Checker:
             if event["status"] != 200:
                 self.add_violation("FT-01 no recovery", event, str(event["health"].get("problems")))
 
-    def check_history(self):
+    def check_history(self) -> "Checker":
         self.collect_writes()
         self.resolve_unknown_writes()
         for key, document in self.documents.items():
@@ -488,7 +489,7 @@ class Checker:
         self.check_availability()
         return self
 
-    def print_report(self, example_count):
+    def print_report(self, example_count: int) -> None:
         print(dict(sorted(self.statistics.items())))
         origin = self.meta["start"]
         for rule, entries in sorted(self.suspects.items()):
@@ -512,7 +513,7 @@ class Checker:
             print(f"VIOLATION {rule}: {len(messages)}", *messages[:example_count], sep="\n    ")
 
 
-def run_self_test(events):
+def run_self_test(events: list[dict]) -> int:
     """Mutates one event at a time, and checks that the rule's violation count rises."""
     checker = Checker(events).check_history()
     middle = checker.reads[len(checker.reads) // 2]["watermark"] // 2
@@ -522,10 +523,10 @@ def run_self_test(events):
         if r["status"] == 200 and not r["pit"] and not r["parameters"] and r["watermark"] > middle
     ]
 
-    def is_exact(read, entry):
+    def is_exact(read: dict, entry: list) -> bool:
         return not checker.documents[read["index"], entry[0]].find_record(read["watermark"]).is_ambiguous
 
-    def find_tombstone(read):
+    def find_tombstone(read: dict) -> list | None:
         for key, entry in checker.iterate_observations(read["views"][0]):
             document = checker.documents[key]
             live = [r for r in document.records if isinstance(r.source, dict) and r.seq_no < read["watermark"]]
@@ -556,16 +557,16 @@ def run_self_test(events):
     conflict = next(w for w in checker.events["write"] if w["status"] == 409 and w["operations"][0]["index"] == "hot")
     unrefreshed = checker.acknowledged.find_maximum(lagging["start"])[1]
 
-    def remove_result(event, status):
+    def remove_result(event: dict, status: int) -> None:
         event["operations"][0]["status"] = status
         for name in ("seq_no", "version", "result"):
             del event["operations"][0][name]
 
-    def expire_write(event):
+    def expire_write(event: dict) -> None:
         remove_result(event, 503)
         event.update(start=checker.meta["start"], end=checker.meta["start"], parameters={"timeout": "1ms"})
 
-    def set_item(container, position, value):
+    def set_item(container: Any, position: Any, value: Any) -> None:
         container[position] = value
 
     mutations = [
@@ -608,7 +609,7 @@ def run_self_test(events):
     return missed_count
 
 
-def load_events(output_directory):
+def load_events(output_directory: str) -> list[dict]:
     return [
         json.loads(line)
         for path in sorted(Path(output_directory).glob("*.jsonl"))

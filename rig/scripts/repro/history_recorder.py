@@ -21,8 +21,9 @@ import sys
 import threading
 import time
 from pathlib import Path
+from typing import Any, Iterable
 
-from harness import Cluster, send_request, wait_until
+from harness import Cluster, Response, send_request, wait_until
 
 GROUP_SIZE = 40
 NODE_FAULTS = ["kill", "stop", "pause", "short_pauses", "wipe", "old_disk", "kill_region", "restart_majority"]
@@ -55,10 +56,10 @@ AGGREGATIONS = {"sum": {"sum": {"field": "value"}}, "tags": {"terms": {"field": 
 
 
 class EventLog:
-    def __init__(self, path):
+    def __init__(self, path: Path) -> None:
         self.file, self.lock = open(path, "a", buffering=1), threading.Lock()
 
-    def append_event(self, **event):
+    def append_event(self, **event: Any) -> None:
         with self.lock:
             self.file.write(json.dumps(event, separators=(",", ":")) + "\n")
 
@@ -66,12 +67,12 @@ class EventLog:
 class Client:
     """One thread's keep-alive connections, random generator and event log."""
 
-    def __init__(self, name, context, log):
+    def __init__(self, name: str, context: dict, log: EventLog) -> None:
         self.name, self.context, self.log = name, context, log
         self.random = random.Random(f"{context['seed']}-{name}")
         self.connections, self.counter = {}, itertools.count()
 
-    def call_gateway(self, gateway, method, path, body=None, timeout=45):
+    def call_gateway(self, gateway: dict, method: str, path: str, body: Any = None, timeout: float = 45) -> tuple:
         if body is not None and not isinstance(body, str):
             body = json.dumps(body)
         event = {"region": gateway["region"], "node": gateway["node"], "start": time.monotonic()}
@@ -96,15 +97,15 @@ class Client:
             event["error"] = str(parsed["error"].get("reason"))[:300]
         return event, parsed, {name.lower(): value for name, value in response.getheaders()}
 
-    def choose_gateway(self):
+    def choose_gateway(self) -> dict:
         return self.random.choice(self.context["gateways"])
 
-    def choose_id(self, index):
+    def choose_id(self, index: str) -> int:
         spec = INDEXES[index]
         offset = int((time.monotonic() - self.context["start"]) * spec["id_rate"])
         return offset + self.random.randrange(spec["id_count"])
 
-    def create_operation(self, index, last_results):
+    def create_operation(self, index: str, last_results: dict) -> dict:
         draw, document_id = self.random, self.choose_id(index)
         token = f"{self.name}.{next(self.counter)}"
         operation = {"index": index, "id": document_id}
@@ -137,7 +138,14 @@ class Client:
             }
         return operation
 
-    def send_write(self, operations, last_results, as_bulk, gateway=None, parameters=None):
+    def send_write(
+        self,
+        operations: list[dict],
+        last_results: dict,
+        as_bulk: bool,
+        gateway: dict | None = None,
+        parameters: dict | None = None,
+    ) -> dict:
         parameters = parameters or {}
         bodies = [
             (
@@ -194,7 +202,7 @@ class Client:
         self.log.append_event(type="write", operations=operations, parameters=parameters, **event)
         return event
 
-    def run_writer(self):
+    def run_writer(self) -> None:
         draw, last_results = self.random, {}
         weights = [spec["weight"] for spec in INDEXES.values()]
         while not self.context["stop_writes"].is_set():
@@ -216,7 +224,7 @@ class Client:
             ]
             self.send_write(operations, last_results, count > 1, parameters=parameters)
 
-    def run_bulk_writer(self):
+    def run_bulk_writer(self) -> None:
         last_results = {}
         while not self.context["stop_writes"].is_set():
             count = self.random.choice([100, 100, 100, 300, 2500])
@@ -226,7 +234,15 @@ class Client:
                 )
             self.context["stop_writes"].wait(count * 2 / self.context["bulk_rate"])
 
-    def send_read(self, gateway, index, kind, parameters, group=None, pit_id=None):
+    def send_read(
+        self,
+        gateway: dict,
+        index: str,
+        kind: str,
+        parameters: dict | None,
+        group: int | None = None,
+        pit_id: str | None = None,
+    ) -> tuple:
         draw = self.random
         group = self.choose_id(index) // GROUP_SIZE if group is None else group
         query, views = format_query(parameters), []
@@ -278,7 +294,7 @@ class Client:
         )
         return event, body
 
-    def run_reader(self, gateway):
+    def run_reader(self, gateway: dict) -> None:
         draw, pit, generations = self.random, None, {}
         while not self.context["stop_reads"].is_set():
             time.sleep(draw.expovariate(self.context["read_rate"]))
@@ -305,7 +321,7 @@ class Client:
             elif event["status"] == 0:
                 time.sleep(0.05)
 
-    def read_final_state(self, gateway):
+    def read_final_state(self, gateway: dict) -> None:
         event, _, _ = self.call_gateway(gateway, "POST", "/_refresh?timeout=10s")
         self.log.append_event(type="refresh", **event)
         event, health, _ = self.call_gateway(gateway, "GET", "/_cluster/health?wait_for_status=green&timeout=10s")
@@ -317,11 +333,11 @@ class Client:
                     break
 
 
-def format_query(parameters):
+def format_query(parameters: dict | None) -> str:
     return "?" + "&".join(f"{name}={value}" for name, value in parameters.items()) if parameters else ""
 
 
-def create_search(group, draw):
+def create_search(group: int | None, draw: random.Random) -> dict:
     if group is None:
         return {"size": 0, "track_total_hits": True, "aggs": AGGREGATIONS}
     query = draw.choice([{"term": {"group": group}}, {"range": {"group": {"gte": group, "lte": group}}}])
@@ -336,11 +352,11 @@ def create_search(group, draw):
     }
 
 
-def extract_documents(hits):
+def extract_documents(hits: list[dict]) -> list[list]:
     return [[int(h["_id"]), h["_seq_no"], h["_version"], h["_source"]] for h in hits if "_source" in h]
 
 
-def extract_view(index, group, body):
+def extract_view(index: str, group: int | None, body: Any) -> dict:
     view = {
         "index": index,
         "count": body["hits"]["total"]["value"],
@@ -358,7 +374,7 @@ def extract_view(index, group, body):
     return view
 
 
-def run_clients(context, name, method, thread_count, arguments=()):
+def run_clients(context: dict, name: str, method: str, thread_count: int, arguments: tuple = ()) -> None:
     log = EventLog(context["output_directory"] / f"{name}.jsonl")
     threads = [
         threading.Thread(target=getattr(Client(f"{name}-{i}", context, log), method), args=arguments)
@@ -373,12 +389,12 @@ def run_clients(context, name, method, thread_count, arguments=()):
 class FaultDriver:
     """Injects faults and runs rebuilds until stop is set. Each fault event has start, healed and end (recovered) times."""
 
-    def __init__(self, cluster, context, log, fault_names):
+    def __init__(self, cluster: Cluster, context: dict, log: EventLog, fault_names: list[str]) -> None:
         self.cluster, self.context, self.log, self.fault_names = cluster, context, log, fault_names
         self.stop, self.endpoints = threading.Event(), cluster.read_endpoints()
         self.cut_regions = set()
 
-    def is_green(self, region):
+    def is_green(self, region: str) -> bool:
         """A cut-off region counts as green if its lag is its only problem."""
         for url in self.endpoints["regions"][region]["gateways"]:
             response = send_request("GET", f"{url}/_cluster/health", timeout=5)
@@ -389,14 +405,14 @@ class FaultDriver:
                 return False
         return True
 
-    def copy_disk(self, node):
+    def copy_disk(self, node: str) -> None:
         backup, pid = self.cluster.directory / f"old-{node}", self.cluster.get_pid(node)
         shutil.rmtree(backup, ignore_errors=True)
         os.kill(pid, signal.SIGSTOP)
         subprocess.run(["cp", "-a", self.cluster.directory / "data" / node, backup], check=False)
         os.kill(pid, signal.SIGCONT)
 
-    def inject_node_fault(self, name, node, nodes, draw):
+    def inject_node_fault(self, name: str, node: str, nodes: list[str], draw: random.Random) -> None:
         local, duration = self.cluster.run_local, draw.choice([0.3, 1, 3, 6, 12])
         if name in ("kill", "stop", "wipe"):
             local("stop" if name == "stop" else "kill", node)
@@ -428,7 +444,7 @@ class FaultDriver:
             time.sleep(12 if name == "restart_majority" else 0)
             local("start", node)
 
-    def run_node_faults(self, region):
+    def run_node_faults(self, region: str) -> None:
         draw = random.Random(f"{self.context['seed']}-{region}")
         names = [name for name in self.fault_names if name in NODE_FAULTS]
         nodes = [name for name, node in self.endpoints["nodes"].items() if node["region"] == region]
@@ -458,7 +474,7 @@ class FaultDriver:
             if not recovered:
                 return
 
-    def run_link_faults(self):
+    def run_link_faults(self) -> None:
         draw, local = random.Random(f"{self.context['seed']}-links"), self.cluster.run_local
         names = [name for name in self.fault_names if name in LINK_FAULTS]
         home, *remote_regions = self.endpoints["regions"]
@@ -490,11 +506,11 @@ class FaultDriver:
                 recovered=recovered,
             )
 
-    def run_rebuilds(self, name, indexes):
+    def run_rebuilds(self, name: str, indexes: list[str]) -> None:
         client = Client(name, self.context, self.log)
         draw, regions = client.random, list(self.endpoints["regions"])
 
-        def call_admin(index, method, path, body=None):
+        def call_admin(index: str, method: str, path: str, body: Any = None) -> Response:
             event, response, _ = client.call_gateway(
                 client.choose_gateway(), method, f"/{index}/_rebuild{path}", body, 15
             )
@@ -503,7 +519,7 @@ class FaultDriver:
             )
             return response
 
-        def wait_for_state(index, states):
+        def wait_for_state(index: str, states: Iterable[str]) -> None:
             wait_until(lambda: self.stop.is_set() or call_admin(index, "GET", "").get("state") in states, 15, 0.5)
 
         while not self.stop.wait(draw.uniform(0.5, 3)):
@@ -538,7 +554,7 @@ class FaultDriver:
             if draw.random() < 0.4:
                 call_admin(index, "POST", "/_rollback")
 
-    def run_idle_periods(self):
+    def run_idle_periods(self) -> None:
         draw = random.Random(f"{self.context['seed']}-idle")
         active_range, idle_range = ((0.2, 2), (25, 45)) if self.context["mostly_idle"] else ((10, 40), (2, 15))
         while not self.stop.wait(draw.uniform(*active_range)):
@@ -547,7 +563,7 @@ class FaultDriver:
             self.context["idle"].clear()
 
 
-def record_history(options, up_options):
+def record_history(options: argparse.Namespace, up_options: list[str]) -> None:
     options.output_directory.mkdir(parents=True)
     log = EventLog(options.output_directory / "driver.jsonl")
     with Cluster("--regions", options.regions, "--set", f"stale_after={options.stale_after}s", *up_options) as cluster:

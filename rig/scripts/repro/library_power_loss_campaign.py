@@ -23,7 +23,7 @@ settings = [x for s in sys.argv[3:] for x in ("--set", s)]
 violations = []
 
 
-def report_violation(message):
+def report_violation(message: str) -> None:
     violations.append(message)
     if len(violations) < 30:
         log_step("VIOLATION " + message)
@@ -41,7 +41,7 @@ with start_cluster_on_volumes(LOG_NODES + WEST, "", "--regions", 2, "--rtt", "80
     seq_nos = {}
     sent = {}
 
-    def run_writer(number):
+    def run_writer(number: int) -> None:
         rng = random.Random(number)
         counter = 0
         url = cluster.get_url(gateway_index=number % 2)
@@ -81,7 +81,7 @@ with start_cluster_on_volumes(LOG_NODES + WEST, "", "--regions", 2, "--rtt", "80
     digests = {}
     read_count = collections.Counter()
 
-    def run_reader(region):
+    def run_reader(region: str) -> None:
         urls = cluster.read_endpoints()["regions"][region]["gateways"]
         while not stop.is_set():
             response = send_request(
@@ -106,11 +106,11 @@ with start_cluster_on_volumes(LOG_NODES + WEST, "", "--regions", 2, "--rtt", "80
     ]
     [t.start() for t in threads]
 
-    def restart_after_power_loss(nodes):
+    def restart_after_power_loss(nodes: list[str]) -> None:
         simulate_power_loss(cluster, {n: volumes[n] for n in nodes})
         start_nodes(cluster, generator.sample(nodes, len(nodes)))
 
-    def start_rebuild():
+    def start_rebuild() -> None:
         r = send_request(
             "POST",
             f"{home}/{INDEX}/_rebuild",
@@ -118,7 +118,7 @@ with start_cluster_on_volumes(LOG_NODES + WEST, "", "--regions", 2, "--rtt", "80
         )
         log_step(f"  rebuild {describe_response(r)[:100]}")
 
-    def check_west_answers():
+    def check_west_answers() -> None:
         before = read_count["us-west"]
         if not wait_until(lambda: read_count["us-west"] > before + 3, 40):
             report_violation(
@@ -213,3 +213,4 @@ with start_cluster_on_volumes(LOG_NODES + WEST, "", "--regions", 2, "--rtt", "80
                     report_violation(f"{document} expected {seq_no} {value}")
     log_step(str(send_request("POST", f"{home}/{INDEX}/_verify", timeout=60).body)[:500])
     log_step(f"done: saved={len(seq_nos)} ids={len(ids)} reads={dict(read_count)} violations={len(violations)}")
+sys.exit(1 if violations else 0)

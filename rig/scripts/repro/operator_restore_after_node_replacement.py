@@ -7,7 +7,7 @@ With --control, the backup is taken after the replacement.
 
 import shutil
 
-from harness import IS_CONTROL, Cluster, run_reproduction, send_request, wait_until
+from harness import IS_CONTROL, Cluster, Response, run_reproduction, send_request, wait_until
 from operator_support import (
     LOG_NODES,
     create_backup,
@@ -47,7 +47,7 @@ def reproduce() -> list[str]:
         start_nodes(cluster, restored_nodes)
         log_step(f"restored and started {restored_nodes}")
 
-        def write_document():
+        def write_document() -> Response:
             return send_request("PUT", f"{url}/listings/_doc/restored?timeout=5s", {"price": 2})
 
         if wait_until(lambda: write_document().status in (200, 201), 60, 1):

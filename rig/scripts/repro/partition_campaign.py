@@ -1,6 +1,7 @@
 """Runs history_recorder's clients on a PartitionedCluster under random partitions. Arguments: OUTPUT LAYOUT SEED DURATION FAULTS [KEY=VALUE...]"""
 import argparse, random, sys, time, signal, itertools
 from pathlib import Path
+from typing import Any
 from partition_support import (
     ALL_ROLES,
     PartitionedCluster,
@@ -35,10 +36,10 @@ output, layout, seed, duration, faults = sys.argv[1:6]
 
 
 class RecordedCluster(PartitionedCluster):
-    def __init__(self, *_):
+    def __init__(self, *_: Any) -> None:
         super().__init__(LAYOUTS[layout], {"stale_after": "10s", **dict(a.split("=") for a in sys.argv[6:])})
 
-    def read_endpoints(self):
+    def read_endpoints(self) -> dict:
         return {
             "home": "east",
             "regions": {
@@ -49,7 +50,7 @@ class RecordedCluster(PartitionedCluster):
         }
 
 
-def run_link_faults(self):
+def run_link_faults(self: recorder.FaultDriver) -> None:
     c, draw = self.cluster, random.Random(seed)
     nodes, logs = c.list_nodes(), c.list_nodes("log")
     while not self.stop.wait(draw.uniform(0.3, 1.5)):
