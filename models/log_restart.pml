@@ -11,6 +11,9 @@
  * With MOVES, node 0 may restart on either of two machines, each with its own witness. A witness then needs answers
  * from a majority, none of which knows a later incarnation number (MemberIncarnations). A node without a valid witness
  * takes the next number after one complete round, and every member stores it in the two rounds that follow.
+ * With ROLLBACK, nodes 0 and 1 once reboot together on old disks, which abandons the entries committed until then. Node 0 may
+ * later return to the disk that it had before. A node whose last round finds no voting majority raises its term floor to the
+ * wall clock, which is at least every abandoned term. Entries committed after the rollback must survive.
  * A node that rejoins under a new member id is "retired": its old id never votes or acknowledges again. The
  * membership change that admits the new id is standard Raft and is not modelled.
  *
@@ -44,6 +47,9 @@
  *   FIXED_WITNESS_FLOOR    later rounds do not lower a log floor that the witness took from earlier rounds
  *   NO_INCARNATION         a witness is valid whatever its incarnation number
  *   NO_WITNESS_MAJORITY    a node compares the incarnation number of its witness with its own disk only
+ *   NO_TERM_SKIP           no node raises its term floor to the wall clock
+ *   SKIP_ONLY_IF_NONE_VOTES  a node does so only if it hears no voting node
+ *   UNREPORTED_TERM_FLOOR  a recovered node reports its stored term, although its floor is higher
  */
 #ifndef N
 #define N 3
@@ -118,6 +124,10 @@ bool other_lost = true;
 /* History, as sets of terms: the entries of each leader's log, and the terms that committed their entry. */
 byte entries[TERMS + 1], previous_term[TERMS + 1], committed;
 byte restart_count, loss_count;
+#ifdef ROLLBACK
+bool rolled_back;
+byte wall_clock, abandoned_term, abandoned_log;
+#endif
 hidden byte i, j, live_nodes, best, supporters, electable, floor[N];
 
 #ifdef NO_VOTE_TERM_FLOOR
@@ -158,6 +168,18 @@ hidden byte i, j, live_nodes, best, supporters, electable, floor[N];
 #else
 #define REPORTED_LOG(n) (role[n] == RETIRED -> 0 : last_term[n])
 #define RECEIVES_ENTRIES(n) false
+#endif
+#if defined(NO_TERM_SKIP)
+#define SKIPS_TERMS(n) false
+#elif defined(SKIP_ONLY_IF_NONE_VOTES)
+#define SKIPS_TERMS(n) (heard_voting[n] == 0)
+#else
+#define SKIPS_TERMS(n) (!IS_MAJORITY(heard_voting[n]))
+#endif
+#ifdef UNREPORTED_TERM_FLOOR
+#define REPORTED_TERM(n) term[n]
+#else
+#define REPORTED_TERM(n) (IS_VOTING(n) -> MAX(term[n], term_floor[n]) : term[n])
 #endif
 #ifdef ONE_ROUND
 #define IS_LAST_ROUND(n) true
@@ -238,6 +260,14 @@ inline restart(n) {
 #endif
 }
 
+inline roll_back_disk(n) {
+  do
+  :: last_term[n] > 0 -> last_term[n] = previous_term[last_term[n]]
+  :: term[n] > last_term[n] -> term[n]--
+  :: break
+  od
+}
+
 /* The steps that node n takes alone. */
 proctype Node(byte n) {
   do
@@ -277,11 +307,7 @@ proctype Node(byte n) {
 #endif
        if
        :: role[n] = RETIRED; term[n] = 0; last_term[n] = 0
-       :: do
-          :: last_term[n] > 0 -> last_term[n] = previous_term[last_term[n]]
-          :: term[n] > last_term[n] -> term[n]--
-          :: break
-          od
+       :: roll_back_disk(n)
        fi
      }
   :: d_step {
@@ -294,6 +320,9 @@ proctype Node(byte n) {
        if
        :: role[n] == RECOVERING ->
           term_floor[n] = MAX(term_floor[n], term[n]);
+#ifdef ROLLBACK
+          term_floor[n] = (SKIPS_TERMS(n) -> MAX(term_floor[n], wall_clock) : term_floor[n]);
+#endif
           log_floor[n] = MAX(best_heard[n], last_term[n]);
           WITNESS_FLOORS(n);
           witness_lost[n] = false; confirmed_log[n] = 0;
@@ -305,6 +334,27 @@ proctype Node(byte n) {
        fi;
        clear_round(n)
      }
+#ifdef ROLLBACK
+  :: atomic {
+       n == 0 && !rolled_back && role[2] != CANDIDATE && role[2] != LEADER ->
+       rolled_back = true; committed = 0;
+       abandoned_term = term[0]; abandoned_log = last_term[0];
+       wall_clock = MAX(term[0], MAX(term[1], term[2]));
+       restart(0); restart(1); clear_round(2);
+       voted[0] = false; voted[1] = false;
+       roll_back_disk(0); roll_back_disk(1);
+       if
+       :: restart(2); voted[2] = false; roll_back_disk(2)
+       :: skip
+       fi
+     }
+  :: d_step {
+       n == 0 && abandoned_term > 0 && committed != 0 ->
+       restart(0);
+       term[0] = abandoned_term; last_term[0] = abandoned_log; voted[0] = false;
+       abandoned_term = 0; abandoned_log = 0
+     }
+#endif
 #ifdef WITNESS
 #ifndef NO_REBOOTS
   :: d_step {
@@ -361,10 +411,10 @@ proctype Link(byte n; byte p) {
        stored_incarnation[p] = MAX(stored_incarnation[p], stored_incarnation[n]);
        stored_incarnation[n] = stored_incarnation[p];
 #endif
-#ifdef MAJORITY_ROUND
+#if defined(MAJORITY_ROUND) || defined(ROLLBACK)
        heard_voting[n] = heard_voting[n] | (IS_VOTING(p) -> BIT(p) : 0);
 #endif
-       term_floor[n] = (role[n] == RECOVERING -> MAX(term_floor[n], term[p]) : term_floor[n])
+       term_floor[n] = (role[n] == RECOVERING -> MAX(term_floor[n], REPORTED_TERM(p)) : term_floor[n])
      }
   od
 }

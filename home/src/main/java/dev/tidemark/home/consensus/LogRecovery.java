@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
  *       candidate that holds a forgotten vote may be outside it.
  *   <li>Take a new id, which a working leader then swaps in. The old id has crashed for good, as Raft permits.
  * </ul>
+ *
+ * <p>If a majority has rebooted on old disks, no node knows the terms of the history that those disks have lost. So a node that
+ * has neither a witness nor an active majority raises its term floor to the wall clock; see {@link LogStorage#skipAbandonedTerms}.
  *
  * <p>Confined to the context's event loop.
  */
@@ -54,6 +58,7 @@ final class LogRecovery {
     private final EventLoop loop;
     private final boolean forced;
     private final MemberIncarnations incarnations;
+    private final LongSupplier wallClockMillis;
     private final long startNanos;
     private final Listener listener;
     private final Set<String> reportedNodes = new TreeSet<>();
@@ -75,8 +80,10 @@ final class LogRecovery {
             MemberIncarnations incarnations,
             boolean forced,
             @Nullable Promises witness,
+            LongSupplier wallClockMillis,
             Listener listener) {
         this.context = context;
+        this.wallClockMillis = wallClockMillis;
         this.loop = context.loop();
         this.forced = forced;
         this.incarnations = incarnations;
@@ -93,8 +100,10 @@ final class LogRecovery {
             MemberIncarnations incarnations,
             boolean forced,
             @Nullable Promises witness,
+            LongSupplier wallClockMillis,
             Listener listener) {
-        LogRecovery recovery = new LogRecovery(context, incarnations, forced, forced ? null : witness, listener);
+        LogRecovery recovery =
+                new LogRecovery(context, incarnations, forced, forced ? null : witness, wallClockMillis, listener);
         recovery.startRound();
         return recovery;
     }
@@ -185,6 +194,8 @@ final class LogRecovery {
         List<String> unresponsiveNodes = round.listUnresponsiveNodes(memberNodes);
 
         boolean complete = !memberNodes.isEmpty() && unresponsiveNodes.isEmpty();
+        boolean mayBeRolledBack =
+                !best.lastPosition().equals(LogPosition.NONE) && !round.hasActiveMajority(best.members());
         Promises promises = floors == null
                         && incarnation == incarnations.getNumber(context.node().name())
                 ? witness
@@ -198,7 +209,7 @@ final class LogRecovery {
         } else if (promises != null) {
             warnPeriodically("cannot vote before a majority of " + memberNodes + " answers with a usable log");
         } else if (complete) {
-            acceptCompleteRound(answers);
+            acceptCompleteRound(answers, mayBeRolledBack);
         } else if (floors != null) {
             LOG.debug("keeps the floors {}: {} did not answer", floors, unresponsiveNodes);
         } else if (leader.isPresent()) {
@@ -207,7 +218,7 @@ final class LogRecovery {
             LOG.warn(
                     "recovery is forced without an answer from {}; the local disk is assumed current",
                     unresponsiveNodes);
-            acceptCompleteRound(answers);
+            acceptCompleteRound(answers, mayBeRolledBack);
         } else {
             warnPeriodically(
                     "cannot vote before " + unresponsiveNodes + " answer, because its disk may be old. Start or"
@@ -221,7 +232,7 @@ final class LogRecovery {
                 .count();
     }
 
-    private void acceptCompleteRound(List<MemberStatus> answers) {
+    private void acceptCompleteRound(List<MemberStatus> answers, boolean mayBeRolledBack) {
         if (floors == null
                 && incarnation != incarnations.getNumber(context.node().name())) {
             // The next two rounds store the number on every member, which invalidates any witness on another machine.
@@ -252,7 +263,7 @@ final class LogRecovery {
         }
         firstRoundFloors = null;
         if (floors == null) {
-            floors = reported;
+            floors = mayBeRolledBack ? reported.raiseTo(wallClockMillis.getAsLong(), LogPosition.NONE) : reported;
             listener.resumeMember(incarnation, floors);
         } else if (reported.log().compareTo(floors.log()) < 0) {
             // The floor was an unsynced tail that its leader has lost, so no candidate could ever reach it. Any two

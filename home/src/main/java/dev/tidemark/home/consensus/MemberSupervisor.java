@@ -176,10 +176,12 @@ final class MemberSupervisor implements LogRecovery.Listener {
         LOG.info("member {} resumes with {}", current.getIdentity().id(), floors);
         forced = false;
         catchUpTarget = floors.log();
-        if (current.getFloors() == null) {
-            witness.startRecording(current.getIdentity(), incarnation, floors);
-        }
-        current.admitMember(floors);
+        runStep(() -> {
+            if (current.getFloors() == null) {
+                witness.startRecording(current.getIdentity(), incarnation, floors);
+            }
+            current.admitMember(floors);
+        });
     }
 
     /** Starts from the disk alone, like a new process. */
@@ -209,7 +211,7 @@ final class MemberSupervisor implements LogRecovery.Listener {
         if (promises != null && incarnations.getNumber(context.node().name()) > 0) {
             incarnations.raiseNumbers(Map.of(context.node().name(), promises.incarnation()));
         }
-        recovery = LogRecovery.startRounds(context, incarnations, forced, promises, this);
+        recovery = LogRecovery.startRounds(context, incarnations, forced, promises, System::currentTimeMillis, this);
     }
 
     private MemberIdentity loadIdentity() throws IOException {

@@ -170,7 +170,13 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
         return identity;
     }
 
-    void admitMember(Floors floors) {
+    /** Adopts the term floor first, so that an active member reports it, and campaigns above it. */
+    void admitMember(Floors floors) throws IOException {
+        synchronized (division) {
+            if (getTerm() < floors.term()) {
+                UnknownCandidateVote.adoptTerm(division, floors.term(), "term floor");
+            }
+        }
         guard.admitMember(floors);
     }
 

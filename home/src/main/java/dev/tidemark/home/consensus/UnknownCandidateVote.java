@@ -38,7 +38,7 @@ final class UnknownCandidateVote {
                 if (request.getCandidateTerm() <= division.getInfo().getCurrentTerm()) {
                     return Optional.empty();
                 }
-                adoptTerm(division, request.getCandidateTerm());
+                adoptTerm(division, request.getCandidateTerm(), "vote for an unknown candidate");
             }
             return Optional.of(RequestVoteReplyProto.newBuilder()
                     .setServerReply(RaftRpcReplyProto.newBuilder()
@@ -60,12 +60,13 @@ final class UnknownCandidateVote {
                 .orElse(true);
     }
 
-    private static void adoptTerm(RaftServer.Division division, long term) throws IOException {
+    /** The caller must hold the monitor of {@code division}. */
+    static void adoptTerm(RaftServer.Division division, long term, String reason) throws IOException {
         try {
             Method method = division.getClass()
                     .getDeclaredMethod("changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class);
             method.setAccessible(true);
-            method.invoke(division, term, false, "vote for an unknown candidate");
+            method.invoke(division, term, false, reason);
         } catch (InvocationTargetException e) {
             throw new IOException("cannot adopt term " + term + ": " + e.getCause(), e);
         } catch (ReflectiveOperationException e) {

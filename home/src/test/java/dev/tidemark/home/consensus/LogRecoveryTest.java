@@ -163,6 +163,18 @@ class LogRecoveryTest {
         assertThat(scenario.startRecovery(0, false)).containsExactly(new Floors(2, new LogPosition(2, 5)));
     }
 
+    @Property(tries = 20, seed = SEED)
+    void skipsToTheWallClockUnlessAMajorityIsActive(@ForAll long seed, @ForAll boolean hasActiveMajority) {
+        Scenario scenario = new Scenario(seed, 3);
+        scenario.wallClockMillis = 1_000;
+        LogPosition log = new LogPosition(2, 5);
+        scenario.reportMember(0, Activity.INACTIVE, 2, log);
+        scenario.reportMember(1, Activity.FOLLOWING, 2, log);
+        scenario.reportMember(2, hasActiveMajority ? Activity.LEADING : Activity.INACTIVE, 2, log);
+
+        assertThat(scenario.startRecovery(0, false)).containsExactly(new Floors(hasActiveMajority ? 2 : 1_000, log));
+    }
+
     /** Nodes that report a given status, and the decisions of those that recover. */
     private static final class Scenario implements LogRecovery.Listener {
         private final Simulation simulation;
@@ -172,6 +184,7 @@ class LogRecoveryTest {
         private final List<Object> decisions = new ArrayList<>();
         private Group group;
         private @Nullable Promises witness;
+        private long wallClockMillis;
         private Runnable afterAnswerOfNode2 = () -> {};
 
         Scenario(long seed, int nodeCount) {
@@ -207,6 +220,7 @@ class LogRecoveryTest {
                     new MemberIncarnations(new SimulatedDisk()),
                     forced,
                     witness,
+                    () -> wallClockMillis,
                     this);
             return runRounds();
         }

@@ -312,6 +312,41 @@ class LogRestartTest {
         }
     }
 
+    /** No node can know of the rollback, and the abandoned history has had more elections than the new one. */
+    @Test
+    void excludesANewerDiskAfterEveryDiskWasRolledBack(@TempDir Path directory) throws IOException {
+        try (LogCluster cluster = new LogCluster(directory, 3)) {
+            List<String> names = cluster.getTopology().listLogNodes();
+            cluster.startAll();
+            cluster.killAll();
+            for (String name : names) {
+                cluster.copyDisk(name, name + "-backup");
+            }
+            cluster.startAll();
+            cluster.killAll();
+            cluster.startAll();
+            long abandonedTerm = cluster.getStatus("log0").term();
+            cluster.killAll();
+            cluster.copyDisk("log0", "abandoned");
+            for (String name : names) {
+                cluster.copyDisk(name + "-backup", name);
+            }
+
+            cluster.startAll();
+            cluster.writeValues(10, 8);
+            assertThat(cluster.getStatus("log0").term()).isGreaterThan(abandonedTerm);
+            cluster.killAll();
+            cluster.copyDisk("abandoned", "log0");
+            for (String name : names) {
+                cluster.startNode(name);
+            }
+
+            cluster.writeValues(10, 8);
+            cluster.killNode("log0");
+            cluster.assertConverged();
+        }
+    }
+
     @Test
     void electsNoLeaderOnADiskFromBeforeTheLastRebootUnlessForced(@TempDir Path directory) throws IOException {
         try (LogCluster cluster = new LogCluster(directory, 3)) {
