@@ -20,4 +20,8 @@ for `--delimiter`. Enclosed TSV rows are compared with the header, and a rejecte
 **Tried or considered in vain.** The delimiter of the first line alone is wrong for the title `Prices, January`.
 The first fix still read a table as one column if titles outnumbered its sampled rows; `load` now asks there too.
 
-**What remains.** Two stray quotes in the same column of a comma file are valid RFC 4180, and make one cell.
+**Stray quotes in one column** are valid RFC 4180, and joined the rows between them. `EnclosedLines` now compares the lines of such a
+record with a row. If half of them fit, `load` stops and asks for `--quotes`. The same test keeps the TSV reader from splitting a
+real cell with tabs, which it did unnoticed. See `stopsIfTwoQuotesMayEncloseRows`, `readsAMultiLineCellWhoseLinesAreNoRows` and
+`clients_load_guesses_ambiguous_table`. A single column with multi-line cells now needs the option. The cell count alone would have refused
+addresses such as `12 Main St`, `Springfield, IL`.

@@ -16,5 +16,7 @@ with a number cannot contest the header above it.
 
 **Cost.** A real table of that form now needs the option.
 
-**What remains.** A single column in which most cells are lists of equal length, some with numbers, still looks like a table below
-a title.
+**Lists with numbers** still read as a table below a title. No statistic can decide that: `variant`, `red|XL`, `blue|38` has the
+form of `Export`, `color|size`, `blue|38`. `load` now stops unless the file shows that it is a table, as by an id column or a blank line
+(`docs/loading.md` has the list). So a semicolon table directly below a title may need `--delimiter`. See
+`stopsIfATableBelowTitlesMayBeOneColumnOfLists`, `readsATableBelowATitle` and `clients_load_guesses_ambiguous_table`.

@@ -24,7 +24,8 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
             Set.of("", "na", "n/a", "#n/a", "null", "none", "nan", "-", "\\n");
     private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
     private static final Pattern PLAIN_NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
-    private static final Pattern PREFIXED_DIGITS = Pattern.compile("0\\d+|\\+\\d{8,}");
+    private static final Pattern SERVER_NUMBER = Pattern.compile("[-+]?\\d*\\.?\\d+([eE][-+]?\\d+)?");
+private static final Pattern NUMERIC_CODE = Pattern.compile("0\\d+|\\+\\d{8,}|\\d+[eE]\\d+");
     private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d{2}-\\d{2}(T\\d{2}:[\\d:.+Z-]+)?");
 
     /** Returns nothing for a type whose cells are sent as they are. */
@@ -130,12 +131,15 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
             return LongNode.valueOf(Long.parseLong(text));
         }
         if (readings.isEmpty()) {
-            throw new IllegalArgumentException("[" + text + "] is not a " + type + " in this field's format"
-                    + (type.equals("date") ? "; see --date-format" : ""));
+            String reason = "is not a " + type + " in this field's format";
+            throw new IllegalArgumentException("[" + text + "] "
+                    + (type.equals("date")
+                            ? ValueFormats.describeTimeRange(text).orElse(reason + "; see --date-format")
+                            : reason));
         }
         checkPrecision(readings.getFirst());
-        // The server indexes the number of a string, and the source keeps the zeros of a code such as 01067.
-        return readings.getFirst().isNumber() && PREFIXED_DIGITS.matcher(text).matches()
+        // The server indexes the number of a string, and the source keeps a code such as 01067 or 12E3.
+        return readings.getFirst().isNumber() && NUMERIC_CODE.matcher(text).matches()
                 ? StringNode.valueOf(text)
                 : readings.getFirst();
     }
@@ -152,7 +156,7 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
         }
         JsonNode converted = convertCell(text);
         boolean isEquivalent = converted.isNumber()
-                ? isPlainNumber(text) && new BigDecimal(text).compareTo(converted.decimalValue()) == 0
+                ? SERVER_NUMBER.matcher(text).matches() && new BigDecimal(text).compareTo(converted.decimalValue()) == 0
                 : text.equals(converted.asString());
         return isEquivalent ? value : converted;
     }

@@ -21,16 +21,26 @@ final class CsvRowReader implements RowReader {
     private final RecordReader records;
     private final List<String> headerCells;
     private final List<String> columnNames = new ArrayList<>();
+    private final String delimiter;
+    private final boolean mayHaveStrayQuotes;
+    private final boolean hasPaddedCells;
     private long lineNumber;
 
     /** {@code prefix} is the start of {@code input}. */
     CsvRowReader(BufferedReader input, String prefix, InputOptions options, Consumer<String> log) throws IOException {
         DelimitedSample sample = options.delimiter == null
-                ? DelimitedSample.detectDelimiter(prefix)
-                : DelimitedSample.splitRecords(prefix, options.delimiter.equals("tab") ? "\t" : options.delimiter);
-        records = RecordReader.create(input, sample.delimiter());
+                ? DelimitedSample.detectDelimiter(prefix, options)
+                : DelimitedSample.splitRecords(
+                        prefix, options.delimiter.equals("tab") ? "\t" : options.delimiter, options);
+        delimiter = sample.delimiter();
+        records = RecordReader.create(input, delimiter, options.quotes);
         headerCells = options.columnNames.isEmpty() ? readHeader(sample, log) : options.columnNames;
         records.setColumnCount(headerCells.size());
+        String firstLine =
+                prefix.lines().skip(Math.max(0, lineNumber - 1)).findFirst().orElse("");
+        // A program that quotes even the column names has escaped every quote in a cell.
+        mayHaveStrayQuotes = options.quotes == null && !(firstLine.startsWith("\"") && firstLine.endsWith("\""));
+        hasPaddedCells = delimiter.equals("\t") || firstLine.contains(delimiter + " ");
         for (String cell : headerCells) {
             // A dot separates the names of an object and its field, so the dots of an abbreviation cannot stay.
             String name =
@@ -86,6 +96,12 @@ final class CsvRowReader implements RowReader {
                             + (lastLineNumber > lineNumber
                                     ? "; its quotes enclose every line through " + lastLineNumber
                                     : ""));
+        }
+        if (mayHaveStrayQuotes
+                && EnclosedLines.classifyRecord(cells, delimiter, hasPaddedCells) != EnclosedLines.CELL_TEXT) {
+            throw new IOException(
+                    "line " + lineNumber + ": its quotes enclose every line through " + records.getReadLineCount()
+                            + ", but those lines look like rows; pass --quotes rfc4180 if they are one cell, or --quotes literal if quotes are text");
         }
         ObjectNode fields = Json.MAPPER.createObjectNode();
         for (int index = 0; index < sharedCount; index++) {

@@ -19,16 +19,16 @@ record DelimitedSample(String delimiter, SortedMap<Long, List<String>> recordsBy
     private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
 
     /** Chooses the delimiter by the header, which defective rows cannot outvote. Fails if two are plausible. */
-    static DelimitedSample detectDelimiter(String prefix) throws IOException {
+    static DelimitedSample detectDelimiter(String prefix, InputOptions options) throws IOException {
         List<DelimitedSample> tables = DELIMITERS.stream()
-                .map(delimiter -> splitRecords(prefix, delimiter))
+                .map(delimiter -> splitRecords(prefix, delimiter, options))
                 .filter(sample -> sample.columnCount > 1 && sample.findHeaderLine() > 0)
                 .toList();
         if (tables.isEmpty()) {
-            return splitRecords(prefix, findUnusedDelimiter(prefix));
+            return splitRecords(prefix, findUnusedDelimiter(prefix), options);
         }
         List<DelimitedSample> candidates = tables.stream()
-                .filter(sample -> !sample.hasMostlyTitles() && !sample.hasOnlyTextBelowOneTitle())
+                .filter(sample -> !sample.hasMostlyTitles() && !sample.mayBeColumnOfLists(prefix, options))
                 .toList();
         return candidates.stream()
                 .filter(sample -> candidates.stream()
@@ -50,12 +50,30 @@ record DelimitedSample(String delimiter, SortedMap<Long, List<String>> recordsBy
                 > recordsByLine.size();
     }
 
-    /** The title may then be the header of a single column, since nothing tells this header from the rows. */
-    private boolean hasOnlyTextBelowOneTitle() {
-        return findHeaderLine() == 2
-                && countCells(1) == 1
-                && !recordsByLine.firstEntry().getValue().getFirst().matches("(#|sep=).*")
-                && recordsByLine.keySet().stream().noneMatch(this::hasNumber);
+    /** Returns whether the first title may be the header of a single column, whose cells contain the delimiter. */
+    private boolean mayBeColumnOfLists(String prefix, InputOptions options) {
+        long headerLine = findHeaderLine();
+        boolean followsPlainTitles = countCells(headerLine - 1) == 1
+                && recordsByLine.headMap(headerLine).values().stream()
+                        .allMatch(
+                                cells -> cells.size() == 1 && !cells.getFirst().matches("(#|sep=).*"));
+        boolean namesIdField = recordsByLine.getOrDefault(headerLine, List.of()).stream()
+                .map(String::strip)
+                .anyMatch(cell -> cell.matches("(?i)_?id") || cell.equals(options.idField));
+        if (!followsPlainTitles || namesIdField || prefix.contains("\"" + delimiter + "\"")) {
+            return false;
+        }
+        // A comma file of one column quotes its commas, but neither its semicolons nor its vertical bars.
+        if (";|".contains(delimiter) && splitRecords(prefix, ",", options).columnCount == 1) {
+            return true;
+        }
+        return recordsByLine.keySet().stream()
+                .noneMatch(line -> hasNumber(line) && (hasText(line) || !delimiter.equals(",")));
+    }
+
+    private boolean hasText(long lineNumber) {
+        return recordsByLine.getOrDefault(lineNumber, List.of()).stream()
+                .anyMatch(cell -> !cell.isBlank() && !isNumberOrDate(cell.strip()));
     }
 
     private boolean hasNumber(long lineNumber) {
@@ -76,14 +94,15 @@ record DelimitedSample(String delimiter, SortedMap<Long, List<String>> recordsBy
                 .orElse(",");
     }
 
-    static DelimitedSample splitRecords(String prefix, String delimiter) {
+    static DelimitedSample splitRecords(String prefix, String delimiter, InputOptions options) {
         SortedMap<Long, List<String>> recordsByLine = new TreeMap<>();
         try {
             // The reader of TSV tolerates stray quotes, so it would also split the quoted cells of another delimiter.
             BufferedReader input = new BufferedReader(new StringReader(prefix));
-            RecordReader reader = prefix.lines().limit(1).anyMatch(line -> line.contains(delimiter))
-                    ? RecordReader.create(input, delimiter)
-                    : new RecordReader.Rfc4180(input, delimiter);
+            RecordReader reader =
+                    options.quotes != null || prefix.lines().limit(1).anyMatch(line -> line.contains(delimiter))
+                            ? RecordReader.create(input, delimiter, options.quotes)
+                            : new RecordReader.Rfc4180(input, delimiter);
             for (int index = 0; index < SAMPLED_RECORD_COUNT; index++) {
                 long lineNumber = reader.getReadLineCount() + 1;
                 List<String> cells = reader.readRecord();

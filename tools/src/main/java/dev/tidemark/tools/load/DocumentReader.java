@@ -1,5 +1,6 @@
 package dev.tidemark.tools.load;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Optional;
@@ -41,9 +42,8 @@ public final class DocumentReader {
         if (file.findExportHeader().isPresent()) {
             fieldNames.addAll(METADATA_FIELDS);
         }
-        idField = findRequestedField(fieldNames, "--id-field", file.getOptions().idField)
-                .or(() -> findIdField(fieldNames))
-                .orElse(null);
+        Optional<String> requestedIdField = findRequestedField(fieldNames, "--id-field", file.getOptions().idField);
+idField = requestedIdField.isPresent() ? requestedIdField.get() : findIdField(fieldNames).orElse(null);
         versionField = findRequestedField(fieldNames, "--version-field", file.getOptions().versionField)
                 .orElse(fieldNames.contains(METADATA_VERSION_FIELD) ? METADATA_VERSION_FIELD : null);
         log.accept(
@@ -78,11 +78,23 @@ public final class DocumentReader {
         return Optional.ofNullable(name);
     }
 
-    private static Optional<String> findIdField(Set<String> fieldNames) {
-        return fieldNames.contains(METADATA_ID_FIELD)
-                ? Optional.of(METADATA_ID_FIELD)
-                : fieldNames.stream().filter("id"::equalsIgnoreCase).findFirst();
-    }
+    private Optional<String> findIdField(Set<String> fieldNames) throws IOException {
+ Optional<String> exactName = Stream.of(METADATA_ID_FIELD, "id").filter(fieldNames::contains).findFirst();
+ List<String> similarNames = fieldNames.stream().filter("id"::equalsIgnoreCase).toList();
+ if (exactName.isEmpty() && similarNames.size() > 1) {
+   throw new IOException(file.getPath() + ": each of the fields " + similarNames + " may hold the id; pass --id-field");
+ }
+ return exactName.or(() -> similarNames.stream().findFirst()); }
+
+/** Refuses a field that would have supplied the ids or the versions if the first rows had it. */
+private void checkLateFields(ObjectNode fields) {
+ for (String name : fields.propertyNames()) {
+   boolean isLateId = name.equals(METADATA_ID_FIELD) ? file.getOptions().idField == null && !name.equals(idField) : idField == null && name.equalsIgnoreCase("id");
+   if (isLateId || (versionField == null && name.equals(METADATA_VERSION_FIELD))) {
+     throw new IllegalArgumentException("the first rows have no field [" + name + "]; load the rows that have it from a file of their own");
+   }
+ }
+}
 
     /** Returns the next document, or null at the end. Rows that yield none go to {@code rejectionConsumer}. */
     public @Nullable Document readDocument(Consumer<Row.Rejected> rejectionConsumer) throws IOException {
@@ -131,6 +143,7 @@ public final class DocumentReader {
 
     private Document convertRow(Row.Parsed row) {
         ObjectNode source = row.fields();
+checkLateFields(source);
         JsonNode exportedSource = source.path(METADATA_SOURCE_FIELD);
         if (exportedSource.isPojo() || exportedSource.isObject() || exportedSource.isNull()) {
             return new Document(row.lineNumber(), getId(source), getVersion(source), exportedSource);

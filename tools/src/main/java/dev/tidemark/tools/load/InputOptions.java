@@ -16,6 +16,11 @@ public final class InputOptions {
         COMMA
     }
 
+    enum Quotes {
+        RFC4180,
+        LITERAL
+    }
+
     enum DateOrder {
         DMY,
         MDY
@@ -50,6 +55,14 @@ public final class InputOptions {
             description = "Of CSV columns; 'tab' for a tab (default: detected).")
     @Nullable
     String delimiter;
+
+    @Option(
+            names = "--quotes",
+            paramLabel = "rfc4180|literal",
+            description =
+                    "Whether quotes enclose CSV cells, or are text (default: they enclose cells, unless that may join rows).")
+    @Nullable
+    Quotes quotes;
 
     @Option(
             names = "--columns",

@@ -183,7 +183,9 @@ final class MappingProposal {
                 .filter(value -> !converter.canRead(value.json()))
                 .findFirst();
         if (unreadable.isPresent() && field.listTexts().stream().allMatch(DATE_LIKE.asMatchPredicate())) {
-            addAmbiguity(field, unreadable.get(), "is an invalid date, or needs --date-format", "date");
+            String reason = ValueFormats.describeTimeRange(unreadable.get().getText())
+                    .orElse("is an invalid date, or needs --date-format");
+            addAmbiguity(field, unreadable.get(), reason, "date");
             return Optional.empty();
         }
         return checkAllMatch(field, value -> converter.canRead(value.json()), "date")

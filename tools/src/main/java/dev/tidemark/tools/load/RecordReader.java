@@ -17,8 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits delimited text into records of cells. */
 sealed interface RecordReader {
-    static RecordReader create(BufferedReader input, String delimiter) throws IOException {
-        return delimiter.equals("\t") ? new TabSeparated(input) : new Rfc4180(input, delimiter);
+    static RecordReader create(BufferedReader input, String delimiter, InputOptions.@Nullable Quotes quotes)
+            throws IOException {
+        if (quotes == InputOptions.Quotes.LITERAL) {
+            return new Rfc4180(input, delimiter, null);
+        }
+        return quotes == null && delimiter.equals("\t") ? new TabSeparated(input) : new Rfc4180(input, delimiter);
     }
 
     /** Returns null at the end of the input. */
@@ -35,9 +39,15 @@ sealed interface RecordReader {
         private final Iterator<CSVRecord> records;
 
         Rfc4180(Reader input, String delimiter) throws IOException {
+            this(input, delimiter, '"');
+        }
+
+        /** Without a {@code quote}, each line is a record. */
+        Rfc4180(Reader input, String delimiter, @Nullable Character quote) throws IOException {
             parser = CSVFormat.RFC4180
                     .builder()
                     .setDelimiter(delimiter)
+                    .setQuote(quote)
                     .setIgnoreSurroundingSpaces(true)
                     .get()
                     .parse(input);
@@ -127,7 +137,11 @@ sealed interface RecordReader {
                     return null;
                 }
                 boolean hasAdjacentQuotedCells = text.contains("\"\t\"");
-                return !hasAdjacentQuotedCells && areSeparateRows(lines, Math.min(cells.size(), columnCount))
+                boolean mayBeOneRow = cells.size() == columnCount
+                        && EnclosedLines.classifyRecord(cells, "\t", true) != EnclosedLines.ROWS;
+                return !hasAdjacentQuotedCells
+                                && !mayBeOneRow
+                                && areSeparateRows(lines, Math.min(cells.size(), columnCount))
                         ? null
                         : cells;
             } catch (IOException e) {

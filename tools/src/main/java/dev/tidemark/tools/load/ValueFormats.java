@@ -54,10 +54,18 @@ final class ValueFormats {
     /** The name that JavaScript's Date.toString appends to the offset. */
     private static final Pattern ZONE_COMMENT = Pattern.compile("(?<=[-+]\\d{4}) \\([^()]+\\)$");
 
-    /** In {@code 09:00-11:00}, the end of a time range looks like an offset. */
-    private static final Pattern TIME_RANGE = Pattern.compile("(?i)(?<![T\\d:])\\d{1,2}:\\d\\d( ?[ap]m)?-\\d");
+    /** In {@code 09:00-11:00}, the end of a time range looks like an offset. No zone is below -12:00. */
+    private static final Pattern TIME_RANGE = Pattern.compile("(?i)(?<![T\\d:])\\d{1,2}:\\d\\d( ?[ap]m)?(-\\d| -\\d\\d:)|:\\d\\d( ?[ap]m)? ?-1[3-8]");
 
     private ValueFormats() {}
+
+    /** Says why no built-in format reads {@code text} as a date, if it has a time range. */
+    static Optional<String> describeTimeRange(String text) {
+        return TIME_RANGE.matcher(text).find()
+                ? Optional.of(
+                        "may end in a time range or in an offset; an offset needs --date-format, such as \"yyyy-MM-dd HH:mmXXX\"")
+                : Optional.empty();
+    }
 
     static List<ValueFormat> listNumberFormats(InputOptions options) {
         return Stream.of(DecimalSeparator.values())

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
 
 class DocumentReaderTest {
@@ -270,6 +271,80 @@ class DocumentReaderTest {
         assertThat(readAll("id,tags\n1,a|b|c\n2,d|e|f\n")).startsWith("{\"id\":1,\"tags\":\"a|b|c\"}");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "size\nS|M\n38|40\n42|44\n",
+                "size\nS,M\n38,40\n42,44\n",
+                "variant\nred;XL\nblue;38\ngreen;40\n",
+                "size\nXL\nS|M\n38|40\n"
+            })
+    void stopsIfATableBelowTitlesMayBeOneColumnOfLists(String csv) throws IOException {
+        assertThatThrownBy(() -> readAll(csv)).hasMessageContainingAll("single column", "--delimiter");
+        options.delimiter = "tab";
+        assertThat(readAll(csv)).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Export\nid|title\n1|Lamp\n",
+                "Export\nid;title\nA1;Lamp\n",
+                "Export\n\ntitle;price\nLamp;5\n",
+                "Export\ntitle;price\nLamp;5,00\n",
+                "Export\n\"title\";\"price\"\n\"Lamp\";5\n",
+                "Export\ntitle,price\nLamp,5\n",
+                "Export\ntitle\tprice\nLamp\t5\n",
+                "# Export\ntitle|city\nLamp|Oslo\n"
+            })
+    void readsATableBelowATitle(String csv) throws IOException {
+        assertThat(readAll(csv)).singleElement().asString().contains("\"title\":\"Lamp\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,title\n1,\"Retro desk\n2,Lamp\n3,TV 27\"\n",
+                "id, title\r\n1, \"Retro desk\r\n2, Lamp\r\n3, TV 27\"\r\n",
+                "sku;title;price\nA;\"Retro desk;5\nB;Lamp;\nC;TV 27\";7\n",
+                "title,city\n\"Retro desk,Oslo\nLamp,Bergen\nTV 27\",Oslo\n",
+                "title\n\"Retro desk\nLamp\nTV 27\"\n",
+                "city\ttitle\nOslo\t\"Retro desk\nOslo\tLamp\nBergen\tTV 27\"\n"
+            })
+    void stopsIfTwoQuotesMayEncloseRows(String csv) throws IOException {
+        assertThatThrownBy(() -> readAll(csv)).hasMessageContainingAll("line 2", "through 4", "--quotes");
+        new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs("--quotes=literal");
+        assertThat(readAll(csv)).hasSize(3).first().asString().contains("\"title\":\"\\\"Retro desk\"");
+        new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs("--quotes=rfc4180");
+        assertThat(readAll(csv)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,address\nAda,\"12 Main St\nSpringfield, IL\"\n",
+                "id,tags\n1,\"red\nblue,green\"\n",
+                "id,text\n1,\"Sizes:\n38, 40\"\n",
+                "id,tags,price\n1,\"red,green\nblue,black\",7\n",
+                "text,price,stock\n\"Lamp\nas new\",5,6\n",
+                "id\ttext\n1\t\"Size:\nWidth\t40 cm\"\n",
+                "\"title\"\n\"Lamp\nas new\"\n"
+            })
+    void readsAMultiLineCellWhoseLinesAreNoRows(String csv) throws IOException {
+        assertThat(readAll(csv)).singleElement().asString().startsWith("{").contains("\\n");
+    }
+
+    @Test
+    void readsAPossibleTimeRangeAsAnOffsetOnlyWithADateFormat() throws IOException {
+        String csv = "a,pickup\nx,2024-01-31 09:00-05:00\n";
+        assertThatThrownBy(() -> readAll(csv))
+                .hasMessageContainingAll("line 2", "time range", "--date-format", "--type pickup=keyword");
+        options.typesByPath.put("pickup", "date");
+        assertThat(readAll(csv)).singleElement().asString().contains("time range", "--date-format");
+        options.dateFormat = "yyyy-MM-dd HH:mmXXX";
+        assertThat(readAll(csv)).containsExactly("{\"a\":\"x\",\"pickup\":\"2024-01-31T14:00:00Z\"}");
+    }
+
     @Test
     void stopsIfTwoDelimitersArePlausible() throws IOException {
         String csv = "title;price, net\nLamp;1,50\n";
@@ -350,6 +425,33 @@ class DocumentReaderTest {
         assertThatThrownBy(() -> readAll("{\"No.\":1}")).hasMessageContaining("field [No.]");
         assertThatThrownBy(() -> readAll("price,price.currency\n1,EUR\n"))
                 .hasMessageContaining("field [price.currency]");
+    }
+
+    @Test
+    void keepsCodesThatLookLikeExponents() throws IOException {
+        String row = "{\"sku\":[\"1000\",\"12E3\",\"000E12\"]}";
+        assertThat(readAll(row)).containsExactly(row);
+        assertThat(readAll("a,sku\nx,12E3\n")).containsExactly("{\"a\":\"x\",\"sku\":\"12E3\"}");
+    }
+
+    @Test
+    void prefersTheExactNameOfTheIdField() throws IOException {
+        readAll("ID,id\n7,a\n7,b\n");
+        assertThat(ids).containsExactly("a", "b");
+        assertThatThrownBy(() -> readAll("ID,Id\n7,a\n")).hasMessageContaining("pass --id-field");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_id", "id", "_version"})
+    void rejectsAnIdOrVersionThatTheSampledRowsLack(String name) throws IOException {
+        assertThat(readAll("{\"a\":1}\n".repeat(10_000) + "{\"" + name + "\":7}").getLast())
+                .startsWith("10001: the first rows have no field [" + name + "]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"14:00 -16:00", "09:00 -11:00", "14:00:00-16:00"})
+    void stopsAtATimeSlot(String slot) {
+        assertThatThrownBy(() -> readAll("a,pickup\nx,31.01.2024 " + slot)).hasMessageContaining("time range");
     }
 
     @Test
