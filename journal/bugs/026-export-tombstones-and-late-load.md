@@ -12,6 +12,12 @@ the two.
 `if_max_seq_no` with the last shared position, so any write of the recovered home wins, and the row is rejected by line. A write
 whose result is already stored is a no-op, so a load can be repeated.
 
+**Expired tombstones.** An id that was created and deleted between the backup and the start of the relays' logs is stored nowhere, and
+the gap is indistinguishable from one of overwritten edits. `export` used to mention that and exit with 0. It now fails, unless home
+still has that part of the history or the operator passes `--allow-missing-deletes` (`operator_export_lacks_expired_tombstone`). So a backup that is older than
+the retention needs the option. An archive of tombstones on each relay was not built: a relay that was replaced, or a region that caught up by a
+backfill, would still have gaps, so `export` must fail in any case.
+
 **Tests.** `BackupIT`; the script `operator_export_tombstones_and_late_load`, also with `--no-log`.
 
 **Cost.** A relay decodes its log since the backup once per exported index. While the logs reach that far, `export` no longer

@@ -16,5 +16,10 @@ or it would bypass the check.
 
 **Cost.** Each check reads every key of that index on the leader. Not measured.
 
-**What remains.** The check and the deletion of a predecessor are not atomic, so a writer whose first write to it falls between
-them loses that write. The procedure forbids writers there.
+**The first fix was not atomic.** A write between the check and the deletion was lost, and one before the move of an alias was only
+reported. Both changes now carry `if_max_seq_no` with the position of the check. The leader keeps the last write of each index in its
+term, and tests it in the step that proposes the catalog. A new leader knows only where its term began, so it refuses, and `load` checks again.
+`CatalogChangeResendTest.hidesNoWriteAboveIfMaxSeqNo` and `operator_load_races_with_writer` show it. It costs one map update for each
+write (not measured), and one component in a message that 0.2.0 does not have.
+
+**Considered in vain.** Storing each index's last write would make the scan unnecessary, but changes the store's format, and older backups lack it.

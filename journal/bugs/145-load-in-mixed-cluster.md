@@ -8,11 +8,12 @@ rejection for each row.
 **Cause.** A node drops the components of a message that it does not know.
 
 **Fix.** A gateway refuses such a write while its leader is of 0.2.0. A transmission is bound to that leader's epoch, so a change
-of leader cannot bypass the check. `load` ends at the first such refusal, and names the cause.
+of leader cannot bypass the check. `load` sends the refused rows again without the condition. That is safe while every
+transmission gets a definite result, so the load ends with an error after the first that does not, and sends no later row of those ids.
 
-**Tests.** The script `upgrade_load_in_mixed_cluster`, which was changed to accept that refusal. Also
+**Tests.** The script `upgrade_load_in_mixed_cluster`, three cases of `LoadRetryTest`, and
 `GatewayRoleTest.refusesIfMaxSeqNoWhileTheLeaderWouldIgnoreIt`.
 
-**Cost.** During the upgrade, use the `load` of 0.2.0.
+**Cost.** During the upgrade each bulk is sent twice, and a restart of the gateway can end a load. An export needs the condition, so it loads only afterwards.
 
-**Tried or considered in vain.** Omitting the condition for an old cluster would bring bug 28 back unnoticed.
+**Tried in vain.** The first fix made `load` refuse a mixed cluster, on the guess that omitting the condition would bring bug 28 back unnoticed.

@@ -1,6 +1,6 @@
 """BR-04: an id that was created and deleted after the backup, and before the relays' logs begin, can be created again.
 
-With --control the relays retain their logs.
+An `export` that fails, names the cause and leaves no file passes. With --control the relays retain their logs.
 """
 
 import time
@@ -31,7 +31,10 @@ def reproduce() -> list[str]:
         restore_home(cluster, backup_directory)
         if not wait_for_mismatch(url, "us-east"):
             raise RuntimeError("the region reports no history mismatch")
-        run_export(url, backup_directory, "listings", export_file).check_returncode()
+        export = run_export(url, backup_directory, "listings", export_file)
+        if not IS_CONTROL and export.returncode == 1 and "logs lack records" in export.stderr:
+            return ["the failed export has left a file"] if export_file.exists() else []
+        export.check_returncode()
         run_reseed(url)
         run_load(url, "listings", export_file).check_returncode()
         status = send_request("PUT", f"{url}/listings/_doc/transient", {}).status

@@ -42,7 +42,9 @@ def reproduce() -> list[str]:
         if not wait_for_mismatch(url, "us-east"):
             raise RuntimeError("the region reports no history mismatch")
         export_file = cluster.directory / "listings.ndjson"
-        export = run_export(url, backup_directory, "listings", export_file)
+        export = run_export(
+            url, backup_directory, "listings", export_file, *([] if HAS_LOG else ["--allow-missing-deletes"])
+        )
         if export.returncode != 0 or ("logs lack records" in export.stdout) == HAS_LOG:
             raise RuntimeError(f"unexpected result of export: {export.stdout} {export.stderr}")
         run_reseed(url)

@@ -151,9 +151,21 @@ def restore_home(cluster: Cluster, backup_directory: Path, nodes: list[str] = LO
     log_step(f"restored home has the leader {wait_for_leader(cluster.get_url())}")
 
 
-def run_export(url: str, backup_directory: Path, index: str, output_file: Path) -> subprocess.CompletedProcess:
+def run_export(
+    url: str, backup_directory: Path, index: str, output_file: Path, *options: str
+) -> subprocess.CompletedProcess:
     result = run_cli(
-        "export", "--url", url, "--backup", backup_directory, "--index", index, "--to", output_file, check=False
+        "export",
+        "--url",
+        url,
+        "--backup",
+        backup_directory,
+        "--index",
+        index,
+        "--to",
+        output_file,
+        *options,
+        check=False,
     )
     log_step(f"export {index}: {describe_result(result)}")
     return result

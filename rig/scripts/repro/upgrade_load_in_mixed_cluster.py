@@ -1,10 +1,7 @@
 """OP-16, LM-01: during the upgrade from 0.2.0, `load` fails at an old gateway, and an old leader ignores `if_max_seq_no`.
 
-Needs TIDEMARK_PREVIOUS_HOME (0.2.0). One follower is upgraded. With --control all nodes have this build.
-A `load` that ends at once and names the unfinished upgrade passes.
+TIDEMARK_PREVIOUS_HOME names a built 0.2.0. One follower is upgraded. With --control all nodes have this build.
 """
-
-import subprocess
 
 from harness import CLI, IS_CONTROL, run_cli, run_reproduction
 from operator_support import describe_result, read_sources
@@ -33,16 +30,11 @@ def reproduce() -> list[str]:
         input_file = deployment.directory / "listings.csv"
         input_file.write_text("id,status\na,available\nb,sold\n")
         for node in (upgraded_node, leader):
-            result = run_cli("load", "--url", deployment.get_url(node), "--index", "listings", input_file, check=False)
-            if result.returncode != 0 and (IS_CONTROL or "finish the upgrade" not in result.stderr):
+            url, index = deployment.get_url(node), f"loaded-{node}"
+            result = run_cli("load", "--url", url, "--index", index, input_file, check=False)
+            expected = {"a": {"id": "a", "status": "available"}, "b": {"id": "b", "status": "sold"}}
+            if result.returncode != 0 or read_sources(url, index) != expected:
                 violations.append(f"load through {node} (upgraded: {node == upgraded_node}): {describe_result(result)}")
-            if result.returncode != 0:
-                url, index = deployment.get_url(node), f"loaded-{node}"
-                command = [get_previous_home() / "bin/tidemark", "load", "--url", url, "--index", index, input_file]
-                result = subprocess.run(command, capture_output=True, text=True)
-                expected = {"a": {"id": "a", "status": "available"}, "b": {"id": "b", "status": "sold"}}
-                if result.returncode != 0 or read_sources(url, index) != expected:
-                    violations.append(f"the load of 0.2.0 through {node}: {describe_result(result)}")
         return violations
 
 

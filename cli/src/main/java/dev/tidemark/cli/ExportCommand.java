@@ -45,6 +45,11 @@ final class ExportCommand implements Callable<Integer> {
             description = "The NDJSON file; it must not exist yet.")
     Path outputFile;
 
+    @Option(
+            names = "--allow-missing-deletes",
+            description = "Exports although the relays' logs no longer reach back to the backup.")
+    boolean allowsMissingDeletes;
+
     @Override
     public Integer call() throws IOException {
         if (Files.exists(outputFile)) {
@@ -57,7 +62,7 @@ final class ExportCommand implements Callable<Integer> {
         try (RestClient client = gateway.createClient()) {
             IndexExport export = new IndexExport(gateway.openTarget(client), backup, indexName);
             try (Writer output = Files.newBufferedWriter(partialFile)) {
-                summary = export.writeRows(output, messages::println);
+                summary = export.writeRows(output, allowsMissingDeletes, messages::println);
             }
         }
         IOUtils.fsync(partialFile, false);

@@ -235,7 +235,8 @@ final class LoadCommand implements Callable<Integer> {
         }
         refreshIndex(target);
         if (export != null) {
-            export.finishIndex();
+            DocumentUpload.Totals totals = upload.getTotals();
+            export.finishIndex(totals.savedCount() - totals.unchangedCount(), totals.unchangedCount());
         }
         return upload.getTotals().rejectedCount();
     }

@@ -190,6 +190,7 @@ class BackupIT {
         cluster.execute(HOME, "PUT", "/exported/_alias/shop", "");
         cluster.execute(HOME, "PUT", "/exported/_settings", "{\"allow_recreate\": true}");
         cluster.execute(HOME, "PUT", "/exported/_create/relisted", LITERAL_SOURCE);
+        cluster.execute(HOME, "PUT", "/exported/_settings", "{\"allow_recreate\": false, \"number_of_replicas\": 0}");
         cluster.execute(HOME, "PUT", "/exported/_doc/rewritten?version=9&version_type=external", "{}");
         cluster.execute(HOME, "PUT", "/exported/_doc/transient", "{}");
         cluster.execute(HOME, "DELETE", "/exported/_doc/transient", "");
@@ -230,6 +231,18 @@ class BackupIT {
                 .contains(LITERAL_SOURCE);
         assertThat(send(HOME, "PUT", "/shop/_doc/transient", "{}").status()).isEqualTo(410);
         assertThat(readView(HOME, "recreated").seqNosById()).containsOnlyKeys("new");
+        assertThat(cluster.execute(HOME, "GET", "/exported/_settings", "")
+                        .findValue("number_of_replicas")
+                        .asInt())
+                .isZero();
+
+        cluster.execute(HOME, "DELETE", "/exported/_alias/shop", "");
+        cluster.execute(HOME, "PUT", "/lost/_alias/shop", "");
+        assertThat(loadExport(1, "shop")).contains("had the alias [shop]");
+        assertThat(cluster.execute(HOME, "GET", "/_alias/shop", "").propertyNames())
+                .containsExactly("lost");
+        assertThat(send(HOME, "DELETE", "/recreated?if_max_seq_no=1", "").status())
+                .isEqualTo(409);
     }
 
     private static String exportIndex(int expectedExitCode, Path backup, String index) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LoadRetryTest {
     private static final String MAPPINGS = "200 {'items': {'mappings': {}}}";
     private static final String UNAVAILABLE = "503 {}";
+    private static final String CONDITION_REFUSED = "400 {'error': {'reason': 'unknown parameter [if_max_seq_no]'}}";
 
     @TempDir
     Path directory;
@@ -57,12 +58,46 @@ class LoadRetryTest {
                 .containsExactly(0, 0, 3, 5);
     }
 
+    @Test
+    void omitsTheConditionThatAnEarlierReleaseRefuses() throws IOException {
+        List<String> bodies =
+                loadRows("id,state\n1,sold\n", MAPPINGS, CONDITION_REFUSED, createSavedResponse(5), "200 {}");
+        assertThat(bodies.get(2)).contains("sold").doesNotContain("if_max_seq_no");
+    }
+
+    @Test
+    void sendsNoLaterRowAfterAnUnknownOutcomeWithoutTheCondition() throws IOException {
+        assertThat(loadRows(
+                        1,
+                        "id,state\n1,available\n1,sold\n",
+                        MAPPINGS,
+                        CONDITION_REFUSED,
+                        UNAVAILABLE,
+                        createSavedResponse(5)))
+                .noneMatch(body -> body.contains("sold"));
+    }
+
+    @Test
+    void rejectsARowThatAnEarlierReleaseSkips() throws IOException {
+        loadRows(
+                1,
+                "id,state\n1,sold\n",
+                MAPPINGS,
+                CONDITION_REFUSED,
+                "200 {'items': [{'index': {'status': 200, '_seq_no': 3, 'result': 'noop'}}]}",
+                "200 {}");
+    }
+
     private static String createSavedResponse(int seqNo) {
         return "200 {'items': [{'index': {'status': 200, '_seq_no': " + seqNo + "}}]}";
     }
 
-    /** Returns the bodies of the requests. Each of {@code responses} is a status and a body. */
     private List<String> loadRows(String rows, String... responses) throws IOException {
+        return loadRows(0, rows, responses);
+    }
+
+    /** Returns the bodies of the requests. Each of {@code responses} is a status and a body. */
+    private List<String> loadRows(int expectedExitCode, String rows, String... responses) throws IOException {
         List<String> bodies = new CopyOnWriteArrayList<>();
         HttpServer gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         gateway.createContext("/", exchange -> {
@@ -76,7 +111,7 @@ class LoadRetryTest {
         gateway.start();
         try {
             runCommand(
-                    0,
+                    expectedExitCode,
                     "load --index items --url=http://127.0.0.1:"
                             + gateway.getAddress().getPort(),
                     Files.writeString(directory.resolve("rows"), rows).toString());

@@ -63,7 +63,7 @@ final class AliasRoutes {
         return Route.of(
                 signature,
                 Access.ADMIN,
-                TIMEOUT_PARAMETERS,
+                Route.addParameters(TIMEOUT_PARAMETERS, HomeCalls.MAX_SEQ_NO_PARAMETER),
                 request -> home.callOnce(request, new UpdateAliasesRequest(parser.apply(request)))
                         .thenCompose(changed -> indexes.awaitCatalog(request, changed, home.getTimeout(request)))
                         .thenApply(visible -> RestResponse.ofJson(

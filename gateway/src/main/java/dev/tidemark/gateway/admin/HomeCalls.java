@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Duration defaultTimeout) {
     static final Set<String> TIMEOUT_PARAMETERS = Set.of("timeout", "cluster_manager_timeout", "master_timeout");
 
+    static final String MAX_SEQ_NO_PARAMETER = "if_max_seq_no";
+
     Duration getTimeout(RestRequest request) {
         return request.getDuration("timeout", defaultTimeout);
     }
@@ -27,8 +29,12 @@ public record HomeCalls(HomeClient home, CatalogChangeSender changeSender, Durat
     CompletableFuture<CatalogResponse> callOnce(
             RestRequest request, CatalogChange change, CatalogChangeSender.Arrival arrival) {
         Duration timeout = getLeaderTimeout(request);
+        Long ifMaxSeqNo = request.getParameters().containsKey(MAX_SEQ_NO_PARAMETER)
+                ? request.getParameter(MAX_SEQ_NO_PARAMETER, Long::valueOf, 0L)
+                : null;
         return request.confirmConnection()
-                .thenCompose(_ -> request.cancelOnDisconnect(changeSender.sendChange(change, timeout, arrival)));
+                .thenCompose(
+                        _ -> request.cancelOnDisconnect(changeSender.sendChange(change, timeout, arrival, ifMaxSeqNo)));
     }
 
     /** For reads only: a transmission may reach the leader after the response. */

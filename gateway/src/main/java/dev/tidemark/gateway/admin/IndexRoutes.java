@@ -83,7 +83,7 @@ public final class IndexRoutes {
                 Route.of(
                         "DELETE /{index}",
                         Access.ADMIN,
-                        Route.addParameters(IGNORED_PARAMETERS, "ignore_unavailable"),
+                        Route.addParameters(IGNORED_PARAMETERS, "ignore_unavailable", HomeCalls.MAX_SEQ_NO_PARAMETER),
                         this::deleteIndex),
                 createDescribeRoute("GET|HEAD /{index}", "aliases", "mappings", "settings"),
                 createDescribeRoute("GET /_all", "aliases", "mappings", "settings"),

@@ -41,6 +41,7 @@ final class WriteItemBuilder {
     private @Nullable Long ifSeqNo;
     private @Nullable Long ifPrimaryTerm;
     private @Nullable Long ifMaxSeqNo;
+    private boolean allowRecreate;
     private @Nullable ApiError error;
 
     WriteItemBuilder(WriteOperation.Type type, @Nullable String indexName, @Nullable String id) {
@@ -70,6 +71,10 @@ final class WriteItemBuilder {
                 case "if_seq_no" -> ifSeqNo = RestRequest.parseValue(name, value, Long::valueOf);
                 case "if_primary_term" -> ifPrimaryTerm = RestRequest.parseValue(name, value, Long::valueOf);
                 case "if_max_seq_no" -> ifMaxSeqNo = RestRequest.parseValue(name, value, Long::valueOf);
+                case "allow_recreate" -> {
+                    allowRecreate = value.equals("true");
+                    return allowRecreate;
+                }
                 case "op_type" -> setOperationType(value);
                 // Home merges an update inside the total order, so there is never a conflict to retry.
                 case "retry_on_conflict" -> RestRequest.parseValue(name, value, Integer::parseUnsignedInt);
@@ -109,7 +114,8 @@ final class WriteItemBuilder {
                 || version != null
                 || ifSeqNo != null
                 || ifPrimaryTerm != null
-                || ifMaxSeqNo != null;
+                || ifMaxSeqNo != null
+                || allowRecreate;
         try {
             checkIndexName();
             if (id == null
@@ -123,8 +129,9 @@ final class WriteItemBuilder {
         } catch (ApiException e) {
             failItem(e);
         }
-        WriteCondition condition =
-                conditional ? new WriteCondition(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo) : null;
+        WriteCondition condition = conditional
+                ? new WriteCondition(versionType, version, ifSeqNo, ifPrimaryTerm, ifMaxSeqNo, allowRecreate)
+                : null;
         return new WriteItem(type, indexName == null ? "" : indexName, id, condition, bodyStart, bodyEnd, error);
     }
 

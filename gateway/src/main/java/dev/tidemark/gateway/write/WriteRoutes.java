@@ -8,6 +8,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.config.CoreSettings;
 import dev.tidemark.core.runtime.EventLoop;
 import dev.tidemark.gateway.config.GatewaySettings;
+import dev.tidemark.gateway.http.Access;
 import dev.tidemark.gateway.http.RestRequest;
 import dev.tidemark.gateway.http.RestResponse;
 import dev.tidemark.gateway.http.Route;
@@ -123,6 +124,13 @@ public final class WriteRoutes {
         WriteOptions writeOptions = WriteOptions.parseOptions(request, defaultTimeout);
         List<WriteItem> items = BulkParser.parseItems(
                 request.getRequiredBody(), request.findIndexName(), limits, request::reserveMemory);
+        if (items.stream()
+                        .anyMatch(item ->
+                                item.condition() != null && item.condition().allowRecreate())
+                && request.authorizeRequest() != Access.ADMIN) {
+            throw new ApiException(
+                    403, "security_exception", "[allow_recreate] needs an API key with the role [admin]");
+        }
         return new BulkExecution(request, items, forwarder, workers, writeOptions)
                 .sendRemainingItems()
                 .thenCompose(results -> awaitRefresh(request, writeOptions, items, results))

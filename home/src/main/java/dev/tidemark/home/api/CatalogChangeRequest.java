@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param knownSeqNo a position that was committed before that arrival, or 0
  * @param unconfirmedAfterSeqNo a position before the records of all earlier transmissions whose outcome is unknown; null if
  *     there is no such transmission
+ * @param ifMaxSeqNo the change fails if an index that it deletes, or takes an alias from, may have been written after this position
  */
 public record CatalogChangeRequest(
         @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME) CatalogChange change,
@@ -25,7 +26,8 @@ public record CatalogChangeRequest(
         long arrivalNanos,
         long deadlineNanos,
         long knownSeqNo,
-        @Nullable Long unconfirmedAfterSeqNo)
+        @Nullable Long unconfirmedAfterSeqNo,
+        @Nullable Long ifMaxSeqNo)
         implements Request<CatalogChangeRequest.Result>, HomeClient.Resendable {
     /**
      * The final outcome, in {@code response} or {@code error}. With neither, this transmission was not executed, and the

@@ -48,16 +48,17 @@ public final class CatalogChangeSender {
      * Cancelling the future ends the transmissions.
      */
     public CompletableFuture<CatalogResponse> sendChange(CatalogChange change, Duration timeout) {
-        return sendChange(change, timeout, recordArrival());
+        return sendChange(change, timeout, recordArrival(), null);
     }
 
     public Arrival recordArrival() {
         return new Arrival(context.membership().getSnapshot().seqNo(), loop.getNanoTime());
     }
 
-    /** For a change that the gateway has derived from a request that arrived earlier. Its {@code timeout} began then. */
-    public CompletableFuture<CatalogResponse> sendChange(CatalogChange change, Duration timeout, Arrival arrival) {
-        Call call = new Call(change, timeout, arrival);
+    /** For a change that the gateway has derived from a request that arrived earlier. Its {@code timeout} began then. For {@code ifMaxSeqNo}, see {@link CatalogChangeRequest}. */
+    public CompletableFuture<CatalogResponse> sendChange(
+            CatalogChange change, Duration timeout, Arrival arrival, @Nullable Long ifMaxSeqNo) {
+        Call call = new Call(change, timeout, arrival, ifMaxSeqNo);
         call.fetchTimestamp();
         return call.outcome;
     }
@@ -70,13 +71,15 @@ public final class CatalogChangeSender {
         private final long arrivalNanos;
         private final Map<Long, Long> leaderArrivalNanosByEpoch = new HashMap<>();
         private final CatalogChange change;
+        private final @Nullable Long ifMaxSeqNo;
         private final Lane lane;
         private final Duration timeout;
         private final long deadlineNanos;
         private long callStartNanos;
         private @Nullable Long unconfirmedAfterSeqNo;
 
-        Call(CatalogChange change, Duration timeout, Arrival arrival) {
+        Call(CatalogChange change, Duration timeout, Arrival arrival, @Nullable Long ifMaxSeqNo) {
+            this.ifMaxSeqNo = ifMaxSeqNo;
             knownSeqNo = arrival.knownSeqNo();
             arrivalNanos = arrival.nanoTime();
             this.change = change;
@@ -98,6 +101,9 @@ public final class CatalogChangeSender {
                     response -> {
                         if (response.ordersCatalogChanges()) {
                             transmitChange(response.timestamp());
+                        } else if (ifMaxSeqNo != null) {
+                            handleFailure(ApiException.illegalArgument(
+                                    "[if_max_seq_no] needs a leader of release 0.3.0 or later"));
                         } else {
                             callLeader(lane, change, false, outcome::complete, outcome::completeExceptionally);
                         }
@@ -118,7 +124,8 @@ public final class CatalogChangeSender {
                     leaderArrivalNanos,
                     new ClockSample(timestamp, nowNanos, true).convertDeadline(deadlineNanos),
                     knownSeqNo,
-                    unconfirmedAfterSeqNo);
+                    unconfirmedAfterSeqNo,
+                    ifMaxSeqNo);
             callLeader(lane, request, false, this::handleResult, failure -> {
                 if (isUnavailable(failure)
                         && (unconfirmedAfterSeqNo == null || timestamp.seqNo() < unconfirmedAfterSeqNo)) {

@@ -1,5 +1,6 @@
 package dev.tidemark.home.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,18 +8,20 @@ import org.jspecify.annotations.Nullable;
  * write.
  *
  * @param ifMaxSeqNo the write fails if it would replace a write with a higher {@code seq_no}
+ * @param allowRecreate whether the write may start a deleted id again, whatever the settings of its index
  */
 public record WriteCondition(
         VersionType versionType,
         @Nullable Long version,
         @Nullable Long ifSeqNo,
         @Nullable Long ifPrimaryTerm,
-        @Nullable Long ifMaxSeqNo) {
+        @Nullable Long ifMaxSeqNo,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowRecreate) {
     public static final WriteCondition NONE = new WriteCondition(VersionType.INTERNAL, null, null, null);
 
     public WriteCondition(
             VersionType versionType, @Nullable Long version, @Nullable Long ifSeqNo, @Nullable Long ifPrimaryTerm) {
-        this(versionType, version, ifSeqNo, ifPrimaryTerm, null);
+        this(versionType, version, ifSeqNo, ifPrimaryTerm, null, false);
     }
 
     /** Who assigns the version. */

@@ -2,6 +2,7 @@ package dev.tidemark.home.leader;
 
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.home.api.CatalogChange;
 import dev.tidemark.home.api.CatalogChangeRequest;
@@ -100,6 +101,9 @@ final class CatalogChangeSequencer {
         try {
             checkRequest(request);
             next = transition.apply(catalogService.createEditor());
+            if (request.ifMaxSeqNo() != null) {
+                checkMaxSeqNo(next, request.ifMaxSeqNo());
+            }
         } catch (ApiException e) {
             return proposer.awaitCommit().thenApply(_ -> new Result(null, e.toError(), proposer.createTimestamp()));
         }
@@ -135,6 +139,23 @@ final class CatalogChangeSequencer {
                             "the latest rebuild of index [" + index.name() + "]");
                 }
             });
+        }
+    }
+
+    /** No write is sequenced between this check and the record of {@code next}. */
+    private void checkMaxSeqNo(Catalog next, long ifMaxSeqNo) {
+        for (IndexMetadata index : proposer.getCatalog().indexes()) {
+            boolean keepsNames = next.findIndex(index.id())
+                    .filter(changed -> changed.aliases().containsAll(index.aliases()))
+                    .isPresent();
+            long seqNoBound = proposer.getWriteSeqNoBound(index.id());
+            if (!keepsNames && seqNoBound > ifMaxSeqNo) {
+                throw new ApiException(
+                        409,
+                        "concurrent_change_exception",
+                        "index [" + index.name() + "] may have writes through seq_no [" + seqNoBound
+                                + "], above if_max_seq_no [" + ifMaxSeqNo + "]; nothing has changed");
+            }
         }
     }
 

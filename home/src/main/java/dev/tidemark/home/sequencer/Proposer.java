@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,8 @@ public final class Proposer {
     private final CompletableFuture<@Nullable Void> epochCommitted;
     private final Deque<Proposal> unappended = new ArrayDeque<>();
     private final Deque<Proposal> appended = new ArrayDeque<>();
+    private final long inheritedSeqNo;
+    private final Map<Long, Long> lastWriteSeqNosByIndexId = new HashMap<>();
     private Duration batchInterval = Duration.ZERO;
     private Proposal open;
     private Catalog catalog;
@@ -116,6 +119,7 @@ public final class Proposer {
         catalog = applied.catalog();
         tick = applied.tick();
         appendedSeqNo = applied.seqNo();
+        inheritedSeqNo = applied.seqNo();
         // The first batch of a cluster covers the unused positions from 1 on, so a stream from position 0 has no gap.
         open = new Proposal(applied.seqNo() + 1);
         nextSeqNo = applied.seqNo() == 0 ? term.settings().get(HomeSettings.FIRST_SEQ_NO) : open.firstSeqNo;
@@ -142,6 +146,11 @@ public final class Proposer {
         return appendedSeqNo;
     }
 
+    /** Returns a position after which no record, proposed or committed, has created the index or changed one of its documents. */
+    public long getWriteSeqNoBound(long indexId) {
+        return lastWriteSeqNosByIndexId.getOrDefault(indexId, Math.max(indexId, inheritedSeqNo));
+    }
+
     /** Reads the leader's clock. A sender may learn the timestamp only after {@link #awaitEpochCommit}. */
     public LeaderTimestamp createTimestamp() {
         return new LeaderTimestamp(term.epochId(), appendedSeqNo, loop.getNanoTime());
@@ -164,6 +173,7 @@ public final class Proposer {
     /** Proposes {@code record}, which must have the position {@link #getNextSeqNo}. */
     public void proposeDocument(DocumentRecord record, @Nullable SourceDelta delta, int recordBytes, double cost) {
         addRecord(record);
+        lastWriteSeqNosByIndexId.put(record.indexId(), record.seqNo());
         if (delta != null) {
             open.deltasBySeqNo.put(record.seqNo(), delta);
         }
@@ -188,6 +198,9 @@ public final class Proposer {
         }
         nextSeqNo = Math.max(nextSeqNo, next.history().reseedSeqNo());
         catalog = next;
+        lastWriteSeqNosByIndexId
+                .keySet()
+                .removeIf(indexId -> next.findIndex(indexId).isEmpty());
         addRecord(new CatalogRecord(next));
         if (requestId != null) {
             addReceiptResult(requestId, 0, new WriteResult(WriteResult.Outcome.UPDATED, 0, next.seqNo(), null));

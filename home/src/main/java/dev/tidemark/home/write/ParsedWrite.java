@@ -114,7 +114,9 @@ public final class ParsedWrite {
         long version = computeVersion(current);
         DeletedIdPolicy policy = index.getDeletedIdPolicy();
         boolean explicit = operation.type() == WriteOperation.Type.CREATE || condition.version() != null;
-        if (current.kind() == Kind.DELETED && !(explicit ? policy.explicitRecreate() : policy.implicitRecreate())) {
+        if (current.kind() == Kind.DELETED
+                && !condition.allowRecreate()
+                && !(explicit ? policy.explicitRecreate() : policy.implicitRecreate())) {
             return resolveFinalDelete(current);
         }
         if (current.kind() == Kind.LIVE && operation.type() == WriteOperation.Type.CREATE) {

@@ -8,6 +8,7 @@ import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Futures;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.IndexMetadata;
 import dev.tidemark.core.record.Batch;
 import dev.tidemark.home.api.AbortRebuildRequest;
 import dev.tidemark.home.api.AllowCutoverRequest;
@@ -20,7 +21,10 @@ import dev.tidemark.home.api.CreateIndexRequest;
 import dev.tidemark.home.api.DeleteIndexRequest;
 import dev.tidemark.home.api.LeaderTimestamp;
 import dev.tidemark.home.api.ReseedRequest;
+import dev.tidemark.home.api.UpdateAliasesRequest;
+import dev.tidemark.home.api.UpdateAliasesRequest.Action;
 import dev.tidemark.home.api.UpdateSettingsRequest;
+import dev.tidemark.home.api.WriteOperation;
 import dev.tidemark.home.api.WriteRequest;
 import dev.tidemark.transport.Lane;
 import dev.tidemark.transport.Request;
@@ -35,6 +39,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -209,6 +214,36 @@ class CatalogChangeResendTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void hidesNoWriteAboveIfMaxSeqNo(boolean movesAlias, boolean changesLeader) {
+        home.createIndex("items", "{'aliases':{'shop':{}}}");
+        home.createIndex("next", "{}");
+        CatalogChange change = movesAlias
+                ? new UpdateAliasesRequest(
+                        List.of(new Action(false, "items", "shop"), new Action(true, "next", "shop")))
+                : DELETE_INDEX;
+        long seqNo = deleteDocument("shop");
+        if (changesLeader) {
+            home.changeLeader();
+        }
+
+        assertStatus(sendChange(change, home::send, seqNo - 1), 409);
+        assertThat(getCatalog().getIndex("shop").name()).isEqualTo("items");
+
+        long checkedSeqNo = home.getApplied().seqNo();
+        deleteDocument("next");
+        home.awaitResponse(sendChange(change, home::send, checkedSeqNo));
+        assertThat(getCatalog().findIndex("shop").map(IndexMetadata::name).orElse(""))
+                .isEqualTo(movesAlias ? "next" : "");
+    }
+
+    private long deleteDocument(String indexName) {
+        return home.write(new WriteOperation(WriteOperation.Type.DELETE, indexName, "sold", new byte[0], null))
+                .getFirst()
+                .seqNo();
+    }
+
     @Test
     void serializesTheTypeOfTheChange() {
         for (CatalogChange change : List.of(
@@ -216,7 +251,8 @@ class CatalogChangeResendTest {
                 new ReseedRequest(),
                 new AllowCutoverRequest("items", "eu"),
                 createSettingChange("key", 1))) {
-            var request = new CatalogChangeRequest(change, new UUID(1, 2), new LeaderTimestamp(3, 4, 5), 6, 7, 8, null);
+            var request =
+                    new CatalogChangeRequest(change, new UUID(1, 2), new LeaderTimestamp(3, 4, 5), 6, 7, 8, null, 9L);
 
             assertThat(Json.BINARY_MAPPER.readValue(
                             Json.BINARY_MAPPER.writeValueAsBytes(request), CatalogChangeRequest.class))
@@ -233,6 +269,11 @@ class CatalogChangeResendTest {
     }
 
     private CompletableFuture<CatalogResponse> sendChange(CatalogChange change, Network network) {
+        return sendChange(change, network, null);
+    }
+
+    private CompletableFuture<CatalogResponse> sendChange(
+            CatalogChange change, Network network, @Nullable Long ifMaxSeqNo) {
         HomeClient client = new HomeClient() {
             @Override
             public <R> CompletableFuture<R> callLeader(
@@ -249,7 +290,8 @@ class CatalogChangeResendTest {
             @Override
             public void setRouteToHome(List<String> via) {}
         };
-        return new CatalogChangeSender(home.clientContext, client).sendChange(change, TIMEOUT);
+        CatalogChangeSender sender = new CatalogChangeSender(home.clientContext, client);
+        return sender.sendChange(change, TIMEOUT, sender.recordArrival(), ifMaxSeqNo);
     }
 
     private CompletableFuture<?> delayRequest(Request<?> request) {

@@ -105,8 +105,8 @@ class WriteRulesTest {
                 .results()
                 .getFirst()
                 .seqNo();
-        WriteCondition internal = new WriteCondition(VersionType.INTERNAL, null, null, null, seqNo);
-        WriteCondition external = new WriteCondition(VersionType.EXTERNAL_GTE, 5L, null, null, seqNo);
+        WriteCondition internal = new WriteCondition(VersionType.INTERNAL, null, null, null, seqNo, false);
+        WriteCondition external = new WriteCondition(VersionType.EXTERNAL_GTE, 5L, null, null, seqNo, false);
         List<WriteOperation> operations = List.of(
                 withCondition(createIndexWrite("a", "{'f':1}"), external),
                 withCondition(createIndexWrite("a", "{'f':1}"), external),

@@ -3,6 +3,7 @@ package dev.tidemark.tools.export;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.gateway.admin.HistoryRoutes.ServedIndex;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backupIndex the same index in the backup, or null if it was created later
  * @param regionAliases those of every index. One that has moved is left to the export of its new index.
+ * @param backupIndexNamesByAlias the aliases of the backup
  */
 public record ExportHeader(
         int formatVersion,
@@ -19,7 +21,8 @@ public record ExportHeader(
         List<History.Epoch> epochs,
         ServedIndex index,
         @Nullable ServedIndex backupIndex,
-        List<String> regionAliases) {
+        List<String> regionAliases,
+        Map<String, String> backupIndexNamesByAlias) {
     /** The only property of the line. */
     public static final String PROPERTY_NAME = "_export";
 

@@ -5,12 +5,15 @@ import dev.tidemark.core.catalog.History;
 import dev.tidemark.gateway.admin.HistoryRoutes.RegionHistory;
 import dev.tidemark.gateway.admin.HistoryRoutes.ServedIndex;
 import dev.tidemark.tools.client.RestRequest;
+import dev.tidemark.tools.client.RestResponse;
 import dev.tidemark.tools.client.RestTarget;
 import java.io.IOException;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -22,12 +25,19 @@ public final class ExportTarget {
     private static final List<String> DYNAMIC_SETTINGS =
             List.of("allow_recreate", "skip_writes_to_deleted", "number_of_replicas");
 
+    /** A change of leader also fails a condition, because the new leader does not know which indexes were written last. */
+    private static final int MAX_REPLACEMENT_ATTEMPTS = 3;
+
     private final RestTarget gateway;
     private final ExportHeader header;
     private final ServedIndex exported;
     private final Consumer<String> log;
-    private final List<ServedIndex> homeIndexes;
     private final long sharedSeqNo;
+    /** How home differs from the export, where its state may be the newer one. */
+    private final List<String> conflicts = new ArrayList<>();
+
+    private List<ServedIndex> homeIndexes;
+    private boolean createdIndex;
 
     /** Fails, without a change, if the export does not continue the history that home has. */
     public ExportTarget(RestTarget gateway, JsonNode headerJson, String indexName, Consumer<String> log)
@@ -50,8 +60,7 @@ public final class ExportTarget {
                         < region.watermark()) {
             throw new IOException("the region serves another history than home's; load the export after the re-seed");
         }
-        sendIdempotent("POST", "/_refresh", "");
-        region = IndexExport.fetchHistory(gateway);
+        region = fetchCurrentHistory();
         homeIndexes = region.indexes();
         sharedSeqNo = new History(header.epochs()).findCommonSeqNo(header.watermark(), new History(region.epochs()));
         if (sharedSeqNo < header.afterSeqNo() && !hasWholeIndex()) {
@@ -59,6 +68,11 @@ public final class ExportTarget {
                     + ", but home has that history only through " + sharedSeqNo
                     + "; restore the backup that the export was given");
         }
+    }
+
+    private RegionHistory fetchCurrentHistory() throws IOException {
+        sendIdempotent("POST", "/_refresh", "");
+        return IndexExport.fetchHistory(gateway);
     }
 
     /** Returns the last position that home shares with the export. Any later write at home is newer than every row. */
@@ -85,26 +99,48 @@ public final class ExportTarget {
         return index.id() <= sharedSeqNo && index.id() != exported.id();
     }
 
-    /** Creates, replaces or updates the index, so that it accepts the rows. */
+    /** Creates or replaces the index, so that it accepts the rows. */
     public void prepareIndex() throws IOException {
         ServedIndex existing = findHomeIndex().orElse(null);
         if (exported.id() <= sharedSeqNo && (existing == null || existing.id() != exported.id())) {
             throw new IOException("index [" + exported.name() + "] was deleted at home after the exported writes");
         }
         if (existing != null && !isPredecessor(existing)) {
-            updateSettings(existing);
             return;
         }
         if (existing != null) {
             deletePredecessor(existing);
         }
         sendChange("PUT", getIndexPath(), Map.of("settings", exported.settings(), "mappings", exported.mappings()));
+        createdIndex = true;
         log.accept("created index [" + exported.name() + "]");
+    }
+
+    /**
+     * Sends a change that deletes {@code indexes} or takes aliases from them. Home executes it only if they have no write above the
+     * position that was checked here.
+     */
+    private void replaceIndexes(List<ServedIndex> indexes, String manualChange, String method, String path, Object body)
+            throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            RegionHistory region = fetchCurrentHistory();
+            for (ServedIndex index : indexes) {
+                if (region.indexes().stream().noneMatch(current -> current.id() == index.id())) {
+                    throw new IOException("index [" + index.name() + "] was deleted during this load; load again");
+                }
+                requireNoNewWrite(index, manualChange);
+            }
+            RestResponse response =
+                    gateway.execute(RestRequest.create(method, path + "?if_max_seq_no=" + region.watermark(), body));
+            if (response.status() != 409 || attempt == MAX_REPLACEMENT_ATTEMPTS) {
+                response.requireJson();
+                return;
+            }
+        }
     }
 
     /** Fails if the recovered home has saved a write or a delete in {@code index}. The operator must then make {@code change}. */
     private void requireNoNewWrite(ServedIndex index, String change) throws IOException {
-        sendIdempotent("POST", "/" + RestRequest.encodeSegment(index.name()) + "/_refresh", "");
         String path = "/_history/changes?index_id=" + index.id() + "&after=" + sharedSeqNo + "&cursor=";
         for (String cursor = "0"; cursor != null; ) {
             JsonNode page = sendIdempotent("GET", path + cursor, "");
@@ -118,20 +154,25 @@ public final class ExportTarget {
     }
 
     private void deletePredecessor(ServedIndex predecessor) throws IOException {
-        requireNoNewWrite(predecessor, "delete it");
-        sendChange("DELETE", getIndexPath(), "");
+        replaceIndexes(List.of(predecessor), "delete it", "DELETE", getIndexPath(), "");
         log.accept("deleted index [" + exported.name() + "], which was deleted and created again after the backup");
     }
 
     /** A setting that did not change after the backup keeps the value that home has, which may be newer. */
-    private void updateSettings(ServedIndex existing) throws IOException {
-        ServedIndex original = header.backupIndex() == null ? existing : header.backupIndex();
+    private void updateSettings(ServedIndex existing, boolean repeatsLoad) throws IOException {
+        ServedIndex original = header.backupIndex();
         ObjectNode changes = Json.MAPPER.createObjectNode();
         for (String name : DYNAMIC_SETTINGS) {
             JsonNode value = exported.settings().path(name);
-            if (!value.equals(original.settings().path(name))
-                    && !value.equals(existing.settings().path(name))) {
+            JsonNode homeValue = existing.settings().path(name);
+            JsonNode backupValue = original == null ? null : original.settings().path(name);
+            if (value.equals(homeValue) || value.equals(backupValue)) {
+                continue;
+            }
+            if (homeValue.equals(backupValue) && !repeatsLoad) {
                 changes.set(name, value.isMissingNode() ? changes.nullNode() : value);
+            } else {
+                conflicts.add("had another value of the setting [" + name + "]");
             }
         }
         if (!changes.isEmpty()) {
@@ -140,15 +181,32 @@ public final class ExportTarget {
         }
     }
 
-    /** Moves the aliases, now that the index has its documents. Fails if its layout is not the exported one. */
-    public void finishIndex() throws IOException {
-        updateAliases();
-        Optional<ServedIndex> existing = findHomeIndex().filter(index -> !isPredecessor(index));
-        if (existing.filter(index -> !describeLayout(index).equals(describeLayout(exported)))
-                .isPresent()) {
-            throw new IOException("the rows are loaded, but index [" + exported.name() + "] had another layout in the"
-                    + " exported region; unless that is intended, rebuild it with the settings and mappings of"
-                    + " [index] in the file's first line");
+    /**
+     * Changes the settings and moves the aliases, now that the index has its documents. Fails if its layout is not the exported one,
+     * or if a setting or an alias may have changed since the recovery.
+     *
+     * @param changedRowCount the rows that this load has written
+     * @param unchangedRowCount the rows that home had already
+     */
+    public void finishIndex(long changedRowCount, long unchangedRowCount) throws IOException {
+        homeIndexes = fetchCurrentHistory().indexes();
+        ServedIndex existing = findHomeIndex()
+                .orElseThrow(() -> new IOException("index [" + exported.name() + "] was deleted during this load"));
+        // After an earlier load, the backup's value at home may be the result of a later change.
+        boolean repeatsLoad =
+                !createdIndex && changedRowCount == 0 && (unchangedRowCount > 0 || existing.id() > sharedSeqNo);
+        if (!createdIndex) {
+            updateSettings(existing, repeatsLoad);
+            if (!describeLayout(existing).equals(describeLayout(exported))) {
+                conflicts.add("had another layout, which needs a rebuild");
+            }
+        }
+        removeAliases(existing, repeatsLoad);
+        addAliases(existing, repeatsLoad);
+        if (!conflicts.isEmpty()) {
+            throw new IOException("the rows are loaded, but in the exported region index [" + exported.name() + "] "
+                    + String.join(", and ", conflicts)
+                    + ". Home's state may be newer; if it is not, change it to [index] in the file's first line");
         }
     }
 
@@ -156,48 +214,61 @@ public final class ExportTarget {
         return List.of(((ObjectNode) index.settings().deepCopy()).remove(DYNAMIC_SETTINGS), index.mappings());
     }
 
-    private void updateAliases() throws IOException {
-        List<String> originalAliases =
-                header.backupIndex() == null ? List.of() : header.backupIndex().aliases();
-        List<String> addedAliases = exported.aliases().stream()
-                .filter(alias -> !originalAliases.contains(alias))
-                .toList();
-        List<ServedIndex> previousHolders = homeIndexes.stream()
-                .filter(index ->
-                        !index.name().equals(exported.name()) && !Collections.disjoint(index.aliases(), addedAliases))
-                .toList();
-        String change = "make sure that the aliases " + addedAliases + " name [" + exported.name() + "]";
-        for (ServedIndex index : previousHolders) {
-            requireNoNewWrite(index, change);
-        }
+    private List<String> listBackupAliases() {
+        return header.backupIndex() == null ? List.of() : header.backupIndex().aliases();
+    }
+
+    private void removeAliases(ServedIndex existing, boolean repeatsLoad) throws IOException {
         ArrayNode actions = Json.MAPPER.createArrayNode();
-        for (ServedIndex index : homeIndexes) {
-            for (String alias : index.aliases()) {
-                boolean removed = index.name().equals(exported.name())
-                        ? !isPredecessor(index)
-                                && originalAliases.contains(alias)
-                                && !header.regionAliases().contains(alias)
-                        : addedAliases.contains(alias);
-                if (removed) {
-                    actions.addObject()
-                            .putObject("remove")
-                            .put("index", index.name())
-                            .put("alias", alias);
-                }
+        for (String alias : listBackupAliases()) {
+            if (!existing.aliases().contains(alias) || header.regionAliases().contains(alias)) {
+                continue;
+            }
+            if (repeatsLoad) {
+                conflicts.add("lacked the alias [" + alias + "]");
+            } else {
+                addAliasAction(actions, "remove", existing, alias);
             }
         }
-        addedAliases.forEach(alias -> actions.addObject()
-                .putObject("add")
-                .put("index", exported.name())
-                .put("alias", alias));
         if (!actions.isEmpty()) {
             sendChange("POST", "/_aliases", Map.of("actions", actions));
             log.accept("changed the aliases " + actions);
         }
-        // A writer may have used an alias since the first check.
-        for (ServedIndex index : previousHolders) {
-            requireNoNewWrite(index, change);
+    }
+
+    private void addAliases(ServedIndex existing, boolean repeatsLoad) throws IOException {
+        ArrayNode actions = Json.MAPPER.createArrayNode();
+        Set<ServedIndex> previousHolders = new LinkedHashSet<>();
+        for (String alias : exported.aliases()) {
+            if (listBackupAliases().contains(alias) || existing.aliases().contains(alias)) {
+                continue;
+            }
+            ServedIndex holder = homeIndexes.stream()
+                    .filter(index -> index.aliases().contains(alias))
+                    .findFirst()
+                    .orElse(null);
+            if (repeatsLoad
+                    || (holder != null
+                            && !holder.name()
+                                    .equals(header.backupIndexNamesByAlias().get(alias)))) {
+                conflicts.add("had the alias [" + alias + "]");
+                continue;
+            }
+            if (holder != null) {
+                previousHolders.add(holder);
+                addAliasAction(actions, "remove", holder, alias);
+            }
+            addAliasAction(actions, "add", existing, alias);
         }
+        if (!actions.isEmpty()) {
+            String change = "make sure that the aliases " + exported.aliases() + " name [" + exported.name() + "]";
+            replaceIndexes(List.copyOf(previousHolders), change, "POST", "/_aliases", Map.of("actions", actions));
+            log.accept("changed the aliases " + actions);
+        }
+    }
+
+    private static void addAliasAction(ArrayNode actions, String action, ServedIndex index, String alias) {
+        actions.addObject().putObject(action).put("index", index.name()).put("alias", alias);
     }
 
     private String getIndexPath() {

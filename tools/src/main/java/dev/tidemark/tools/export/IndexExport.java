@@ -18,6 +18,7 @@ import java.io.Writer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -38,6 +39,9 @@ public final class IndexExport {
     private final RegionHistory region;
     private final ExportHeader header;
     private final long sharedBackupSeqNo;
+    /** The position through which home or the backup has the tombstones of the region's history. */
+    private final long knownTombstonesSeqNo;
+
     private long putCount;
     private long deleteCount;
 
@@ -56,8 +60,9 @@ public final class IndexExport {
         sharedBackupSeqNo = history.findCommonSeqNo(
                 Math.min(region.watermark(), backup.manifest().seqNo()), backupCatalog.history());
         long afterSeqNo = sharedBackupSeqNo;
+        long sharedHomeSeqNo = sharedBackupSeqNo;
         if (region.homeEpochs() != null) {
-            long sharedHomeSeqNo = history.findCommonSeqNo(region.watermark(), new History(region.homeEpochs()));
+            sharedHomeSeqNo = history.findCommonSeqNo(region.watermark(), new History(region.homeEpochs()));
             if (sharedHomeSeqNo == region.watermark()) {
                 throw new IOException("the region follows home, so it holds no write that home lacks; export from a"
                         + " region that 'status' shows in the state mismatch");
@@ -67,6 +72,11 @@ public final class IndexExport {
             throw new IOException("the region's watermark " + region.watermark() + " is below the backup's seq_no "
                     + backup.manifest().seqNo() + ", so it has nothing to export");
         }
+        knownTombstonesSeqNo = sharedHomeSeqNo;
+        Map<String, String> backupIndexNamesByAlias = new TreeMap<>();
+        backupCatalog
+                .indexes()
+                .forEach(saved -> saved.aliases().forEach(alias -> backupIndexNamesByAlias.put(alias, saved.name())));
         ServedIndex backupIndex = backupCatalog
                 .findIndex(index.id())
                 .filter(found -> found.id() <= sharedBackupSeqNo)
@@ -81,7 +91,8 @@ public final class IndexExport {
                 backupIndex,
                 region.indexes().stream()
                         .flatMap(other -> other.aliases().stream())
-                        .toList());
+                        .toList(),
+                backupIndexNamesByAlias);
     }
 
     static RegionHistory fetchHistory(RestTarget gateway) throws IOException {
@@ -91,26 +102,35 @@ public final class IndexExport {
                 RegionHistory.class);
     }
 
-    /** Returns a summary of the rows. {@code log} receives what the file may lack. */
-    public String writeRows(Writer output, Consumer<String> log) throws IOException {
+    /**
+     * Returns a summary of the rows. Fails if the region has lost a tombstone that home may lack, unless {@code allowsMissingDeletes};
+     * {@code log} then receives what the file may lack.
+     */
+    public String writeRows(Writer output, boolean allowsMissingDeletes, Consumer<String> log) throws IOException {
         writeLine(output, Map.of(ExportHeader.PROPERTY_NAME, header));
-        exportPuts(output);
         long lastMissingSeqNo = new RelayDeletes(gateway, region, header.index().id())
                 .scanDeletes(
                         Math.max(header.afterSeqNo(), header.index().id()), deletes -> exportDeletes(deletes, output));
         if (lastMissingSeqNo > 0) {
+            String gap = "the relays' logs lack records through seq_no " + lastMissingSeqNo
+                    + ", so an id that was both created and deleted"
+                    + " between the backup and that position gets no delete, and can be created again";
+            if (lastMissingSeqNo > knownTombstonesSeqNo && !allowsMissingDeletes) {
+                throw new IOException(
+                        gap
+                                + "; start any relay that is down, use a later backup or another region, or accept that with --allow-missing-deletes");
+            }
+            log.accept(gap);
             deriveDeletes(output);
         }
+        exportPuts(output);
         if (putCount + deleteCount == 0
                 && region.homeEpochs() == null
                 && region.watermark() - header.afterSeqNo() >= History.SKIPPED_SEQ_NO_COUNT) {
             throw new IOException("the region has followed a restored home since this backup, and holds no later write"
                     + " to the index; the writes that home lost are only in a region that has not");
         }
-        if (lastMissingSeqNo > 0) {
-            log.accept("the relays' logs lack records through seq_no " + lastMissingSeqNo + ", so the file has no"
-                    + " delete for an id that was both created and deleted between the backup and that position");
-        }
+
         return putCount + " documents and " + deleteCount + " deletes, from after seq_no " + header.afterSeqNo()
                 + " through " + region.watermark();
     }

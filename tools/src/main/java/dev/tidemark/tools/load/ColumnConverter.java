@@ -25,7 +25,7 @@ record ColumnConverter(String type, List<ValueFormat> formats, String ambiguityO
     private static final Set<String> INTEGER_TYPES = Set.of("long", "integer", "short", "byte");
     private static final Pattern PLAIN_NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
     private static final Pattern SERVER_NUMBER = Pattern.compile("[-+]?\\d*\\.?\\d+([eE][-+]?\\d+)?");
-private static final Pattern NUMERIC_CODE = Pattern.compile("0\\d+|\\+\\d{8,}|\\d+[eE]\\d+");
+    private static final Pattern NUMERIC_CODE = Pattern.compile("0\\d+|\\+\\d{8,}|\\d+[eE]\\d+");
     private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d{2}-\\d{2}(T\\d{2}:[\\d:.+Z-]+)?");
 
     /** Returns nothing for a type whose cells are sent as they are. */

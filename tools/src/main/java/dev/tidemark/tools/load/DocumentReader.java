@@ -1,12 +1,12 @@
 package dev.tidemark.tools.load;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -43,7 +43,9 @@ public final class DocumentReader {
             fieldNames.addAll(METADATA_FIELDS);
         }
         Optional<String> requestedIdField = findRequestedField(fieldNames, "--id-field", file.getOptions().idField);
-idField = requestedIdField.isPresent() ? requestedIdField.get() : findIdField(fieldNames).orElse(null);
+        idField = requestedIdField.isPresent()
+                ? requestedIdField.get()
+                : findIdField(fieldNames).orElse(null);
         versionField = findRequestedField(fieldNames, "--version-field", file.getOptions().versionField)
                 .orElse(fieldNames.contains(METADATA_VERSION_FIELD) ? METADATA_VERSION_FIELD : null);
         log.accept(
@@ -79,22 +81,29 @@ idField = requestedIdField.isPresent() ? requestedIdField.get() : findIdField(fi
     }
 
     private Optional<String> findIdField(Set<String> fieldNames) throws IOException {
- Optional<String> exactName = Stream.of(METADATA_ID_FIELD, "id").filter(fieldNames::contains).findFirst();
- List<String> similarNames = fieldNames.stream().filter("id"::equalsIgnoreCase).toList();
- if (exactName.isEmpty() && similarNames.size() > 1) {
-   throw new IOException(file.getPath() + ": each of the fields " + similarNames + " may hold the id; pass --id-field");
- }
- return exactName.or(() -> similarNames.stream().findFirst()); }
+        Optional<String> exactName =
+                Stream.of(METADATA_ID_FIELD, "id").filter(fieldNames::contains).findFirst();
+        List<String> similarNames =
+                fieldNames.stream().filter("id"::equalsIgnoreCase).toList();
+        if (exactName.isEmpty() && similarNames.size() > 1) {
+            throw new IOException(
+                    file.getPath() + ": each of the fields " + similarNames + " may hold the id; pass --id-field");
+        }
+        return exactName.or(() -> similarNames.stream().findFirst());
+    }
 
-/** Refuses a field that would have supplied the ids or the versions if the first rows had it. */
-private void checkLateFields(ObjectNode fields) {
- for (String name : fields.propertyNames()) {
-   boolean isLateId = name.equals(METADATA_ID_FIELD) ? file.getOptions().idField == null && !name.equals(idField) : idField == null && name.equalsIgnoreCase("id");
-   if (isLateId || (versionField == null && name.equals(METADATA_VERSION_FIELD))) {
-     throw new IllegalArgumentException("the first rows have no field [" + name + "]; load the rows that have it from a file of their own");
-   }
- }
-}
+    /** Refuses a field that would have supplied the ids or the versions if the first rows had it. */
+    private void checkLateFields(ObjectNode fields) {
+        for (String name : fields.propertyNames()) {
+            boolean isLateId = name.equals(METADATA_ID_FIELD)
+                    ? file.getOptions().idField == null && !name.equals(idField)
+                    : idField == null && name.equalsIgnoreCase("id");
+            if (isLateId || (versionField == null && name.equals(METADATA_VERSION_FIELD))) {
+                throw new IllegalArgumentException("the first rows have no field [" + name
+                        + "]; load the rows that have it from a file of their own");
+            }
+        }
+    }
 
     /** Returns the next document, or null at the end. Rows that yield none go to {@code rejectionConsumer}. */
     public @Nullable Document readDocument(Consumer<Row.Rejected> rejectionConsumer) throws IOException {
@@ -143,7 +152,7 @@ private void checkLateFields(ObjectNode fields) {
 
     private Document convertRow(Row.Parsed row) {
         ObjectNode source = row.fields();
-checkLateFields(source);
+        checkLateFields(source);
         JsonNode exportedSource = source.path(METADATA_SOURCE_FIELD);
         if (exportedSource.isPojo() || exportedSource.isObject() || exportedSource.isNull()) {
             return new Document(row.lineNumber(), getId(source), getVersion(source), exportedSource);

@@ -28,6 +28,9 @@ import tools.jackson.databind.node.ObjectNode;
  * Sends documents in concurrent bulks. An id always uses the same lane, a lane sends one bulk at a time, and a bulk
  * holds an id once. Each item carries {@code if_max_seq_no}, so an abandoned transmission that arrives late replaces no
  * later write. Of several rows with one id and version the last therefore wins, also when items are retried.
+ *
+ * <p>Nodes of release 0.2.0 refuse that condition. A bulk is then sent without it, and the upload fails if such a transmission has an
+ * unknown outcome.
  */
 public final class DocumentUpload {
     private static final int LANE_COUNT = 8;
@@ -50,8 +53,9 @@ public final class DocumentUpload {
         OVERWRITE
     }
 
-    /** {@code replacedCount} of the saved rows replaced a document or an earlier row with the same id. */
-    public record Totals(long savedCount, long replacedCount, long outdatedCount, long rejectedCount) {}
+    /** {@code replacedCount} of the saved rows replaced a document or an earlier row with the same id, and {@code unchangedCount} were already stored. */
+    public record Totals(
+            long savedCount, long replacedCount, long unchangedCount, long outdatedCount, long rejectedCount) {}
 
     /** An empty {@code source} deletes the document. */
     private record Item(
@@ -95,6 +99,7 @@ public final class DocumentUpload {
             Stream.generate(Lane::new).limit(LANE_COUNT).toList();
     private final LongAdder savedCount = new LongAdder();
     private final LongAdder replacedCount = new LongAdder();
+    private final LongAdder unchangedCount = new LongAdder();
     private final LongAdder outdatedCount = new LongAdder();
     private final LongAdder rejectedCount = new LongAdder();
 
@@ -131,7 +136,8 @@ public final class DocumentUpload {
     }
 
     public Totals getTotals() {
-        return new Totals(savedCount.sum(), replacedCount.sum(), outdatedCount.sum(), rejectedCount.sum());
+        return new Totals(
+                savedCount.sum(), replacedCount.sum(), unchangedCount.sum(), outdatedCount.sum(), rejectedCount.sum());
     }
 
     private void distributeDocuments(DocumentReader reader) throws IOException, InterruptedException {
@@ -159,16 +165,22 @@ public final class DocumentUpload {
         List<Item> remaining = bulk;
         for (int attempt = 0; attempt < MAX_CONFLICT_ATTEMPTS && !remaining.isEmpty(); attempt++) {
             List<Item> conflicts = new ArrayList<>();
-            writer.writeItems(remaining, this::encodeBulk, (item, result, maybeRepeated) -> {
+            List<Item> refusedItems = new ArrayList<>();
+            writer.writeItems(remaining, items -> encodeBulk(items, true), (item, result, maybeRepeated) -> {
                 Matcher laterWrite = LATER_WRITE_REASON.matcher(result.error());
                 if (maxReplacedSeqNo == null && result.status() == 409 && laterWrite.find()) {
                     knownSeqNo.accumulateAndGet(Long.parseLong(laterWrite.group(1)), Math::max);
                     conflicts.add(item);
+                } else if (result.status() == 400 && result.error().contains("[if_max_seq_no]")) {
+                    refusedItems.add(item);
                 } else {
                     knownSeqNo.accumulateAndGet(result.seqNo(), Math::max);
                     countResult(item, result, maybeRepeated);
                 }
             });
+            if (!refusedItems.isEmpty()) {
+                writeWithoutCondition(refusedItems);
+            }
             remaining = conflicts;
         }
         remaining.forEach(item -> rejectRow(new Row.Rejected(
@@ -177,12 +189,42 @@ public final class DocumentUpload {
                         + " attempts")));
     }
 
-    private RestRequest encodeBulk(List<Item> items) {
+    private void writeWithoutCondition(List<Item> items) throws IOException {
+        if (maxReplacedSeqNo != null) {
+            throw new IOException(
+                    "nodes of release 0.2.0 cannot order an export's rows against newer writes; finish the upgrade");
+        }
+        writer.writeItems(items, remaining -> encodeBulk(remaining, false), (item, result, maybeRepeated) -> {
+            if (maybeRepeated) {
+                throw new IOException(
+                        "a request with line " + item.lineNumber()
+                                + " has an unknown outcome, and nodes of release 0.2.0"
+                                + " cannot keep it from replacing a later row; load the file again, or finish the upgrade first");
+            }
+            if (result.status() == 200 && !result.isSaved()) {
+                // Without the condition, only skip_writes_to_deleted causes a no-op.
+                rejectRow(new Row.Rejected(
+                        item.lineNumber(),
+                        "document [" + item.id() + "] was deleted, and its index skips writes to deleted ids"));
+            } else {
+                knownSeqNo.accumulateAndGet(result.seqNo(), Math::max);
+                countResult(item, result, false);
+            }
+        });
+    }
+
+    private RestRequest encodeBulk(List<Item> items, boolean conditional) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
         long maxSeqNo = maxReplacedSeqNo == null ? knownSeqNo.get() : maxReplacedSeqNo;
         for (Item item : items) {
-            ObjectNode action =
-                    Json.MAPPER.createObjectNode().put("_id", item.id()).put("if_max_seq_no", maxSeqNo);
+            ObjectNode action = Json.MAPPER.createObjectNode().put("_id", item.id());
+            if (conditional) {
+                action.put("if_max_seq_no", maxSeqNo);
+            }
+            if (maxReplacedSeqNo != null) {
+                // Home has confirmed this row before, perhaps under a setting that has changed since.
+                action.put("allow_recreate", true);
+            }
             if (versioning == Versioning.INITIAL || item.version() != null) {
                 action.put("version", Objects.requireNonNullElse(item.version(), INITIAL_VERSION))
                         .put("version_type", "external_gte");
@@ -202,6 +244,7 @@ public final class DocumentUpload {
         // A no-op has status 200 and no position: the document already equals the row.
         if (result.isSaved() || result.status() == 200) {
             savedCount.increment();
+            unchangedCount.add(result.isSaved() ? 0 : 1);
             replacedCount.add(result.status() == 200 && !maybeRepeated ? 1 : 0);
         } else if (result.status() == 409 && maxReplacedSeqNo != null) {
             rejectRow(new Row.Rejected(
@@ -215,10 +258,7 @@ public final class DocumentUpload {
                     item.lineNumber(),
                     "document [" + item.id() + "] has a version above 0, so it may be newer than this row; pass"
                             + " --version-field NAME, or --overwrite if no writer uses external versions"));
-        } else if (result.status() == 400 && result.error().contains("[if_max_seq_no]")) {
-            throw new IOException(
-                    "the cluster has nodes of an earlier release; finish the upgrade, or use that release's load: "
-                            + result.error());
+
         } else if (List.of(400, 409, 410, 413).contains(result.status())) {
             rejectRow(new Row.Rejected(item.lineNumber(), result.error()));
         } else {

@@ -40,16 +40,27 @@ enum EnclosedLines {
             return CELL_TEXT;
         }
         boolean hasRecordNumber = false;
-boolean hasOtherNumber = false;
-boolean hasTextForNumber = false;
-for (int index = 0; index < lineCells.length; index++) {
- if (index > 0 && !hasPaddedCells && lineCells[index].startsWith(" ")) { return CELL_TEXT; }
- String cell = lineCells[index].strip();
- if (!DelimitedSample.isNumberOrDate(recordCells.get(index)) || ColumnConverter.isMissingValue(cell)) { continue; }
- if (cell.equals(recordCells.get(index))) { hasRecordNumber = true; }
- else if (DelimitedSample.isNumberOrDate(cell)) { hasOtherNumber = true; }
- else { hasTextForNumber = true; }
-}
-if (hasTextForNumber && !hasOtherNumber) { return CELL_TEXT; }
-return hasRecordNumber || hasOtherNumber ? ROWS : AMBIGUOUS; }
+        boolean hasOtherNumber = false;
+        boolean hasTextForNumber = false;
+        for (int index = 0; index < lineCells.length; index++) {
+            if (index > 0 && !hasPaddedCells && lineCells[index].startsWith(" ")) {
+                return CELL_TEXT;
+            }
+            String cell = lineCells[index].strip();
+            if (!DelimitedSample.isNumberOrDate(recordCells.get(index)) || ColumnConverter.isMissingValue(cell)) {
+                continue;
+            }
+            if (cell.equals(recordCells.get(index))) {
+                hasRecordNumber = true;
+            } else if (DelimitedSample.isNumberOrDate(cell)) {
+                hasOtherNumber = true;
+            } else {
+                hasTextForNumber = true;
+            }
+        }
+        if (hasTextForNumber && !hasOtherNumber) {
+            return CELL_TEXT;
+        }
+        return hasRecordNumber || hasOtherNumber ? ROWS : AMBIGUOUS;
+    }
 }

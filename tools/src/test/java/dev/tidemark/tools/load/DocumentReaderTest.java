@@ -444,7 +444,8 @@ class DocumentReaderTest {
     @ParameterizedTest
     @ValueSource(strings = {"_id", "id", "_version"})
     void rejectsAnIdOrVersionThatTheSampledRowsLack(String name) throws IOException {
-        assertThat(readAll("{\"a\":1}\n".repeat(10_000) + "{\"" + name + "\":7}").getLast())
+        assertThat(readAll("{\"a\":1}\n".repeat(10_000) + "{\"" + name + "\":7}")
+                        .getLast())
                 .startsWith("10001: the first rows have no field [" + name + "]");
     }
 
