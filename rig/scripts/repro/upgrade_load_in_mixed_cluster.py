@@ -1,6 +1,6 @@
 """OP-16, LM-01: during the upgrade from 0.2.0, `load` fails at an old gateway, and an old leader ignores `if_max_seq_no`.
 
-TIDEMARK_PREVIOUS_HOME names a built 0.2.0. One follower is upgraded. With --control all nodes have this build.
+Needs TIDEMARK_PREVIOUS_HOME (0.2.0). One follower is upgraded. With --control all nodes have this build.
 """
 
 from harness import CLI, IS_CONTROL, run_cli, run_reproduction
