@@ -39,6 +39,11 @@ public interface Endpoint {
      */
     boolean isResponsive(String node);
 
+    /** Returns whether a thread of this node's transport is blocked. The node then counts as paused for all others. */
+    default boolean isBlocked() {
+        return false;
+    }
+
     /**
      * Prepares the idle live lane to {@code node}, of another region, for a stream of {@code bytesPerSecond} that may
      * start at any moment. Each call does at most a small step, so call it periodically. It only affects speed.

@@ -65,6 +65,12 @@ public final class LivenessTimeouts {
     /** A source drops a subscriber that has sent no credit for this long. Not scaled. */
     public static final Duration SUBSCRIBER_TIMEOUT = multiplyPollInterval(50);
 
+    /** A thread of the transport is blocked once it has used no CPU time for this long while a task waits for it. */
+    public static final Duration BLOCKED_THREAD_TIMEOUT = multiplyPollInterval(10);
+
+    /** So is one that uses CPU time, once that task has waited for this long. */
+    public static final Duration BUSY_THREAD_TIMEOUT = multiplyPollInterval(300);
+
     /** An index node that has not reported for this long is not live. */
     public static final Duration INDEX_NODE_TIMEOUT = multiplyPollInterval(7);
 

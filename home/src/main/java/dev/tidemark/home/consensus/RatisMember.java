@@ -272,7 +272,12 @@ final class RatisMember implements RatisStateMachine.Listener, FollowerAppender.
                     matchIndexes,
                     peers.size());
         }
-        detector.pollStall(progress, System.nanoTime()).ifPresent(reason -> {
+        Optional<String> stall = detector.pollStall(progress, System.nanoTime());
+        // Raft has threads and connections of its own, so it continues while no write can reach this node.
+        if (progress != null && progress.memberCount() > 1 && context.endpoint().isBlocked()) {
+            stall = Optional.of("a thread of its transport is blocked");
+        }
+        stall.ifPresent(reason -> {
             // Its log is the longest, so it could win the next election.
             earliestCampaignNanos =
                     System.nanoTime() + electionTimeout.multipliedBy(10).toNanos();

@@ -54,6 +54,7 @@ public final class NettyTransport implements AutoCloseable {
     private final int maxBodyBytes;
     private final long maxInboundBytes;
     private final Connections.Threads threads;
+    private final ThreadWatchdog watchdog;
     private final Connections connections;
     private final PendingCalls pendingCalls;
     private final ChannelFaults channelFaults;
@@ -77,6 +78,7 @@ public final class NettyTransport implements AutoCloseable {
         Connection.Limits limits =
                 new Connection.Limits(maxBodyBytes, settings.get(TransportSettings.MAX_OUTBOUND_BYTES));
         connections = new Connections(identity, membership, settings, threads, limits, new Receiver(), metrics);
+        watchdog = new ThreadWatchdog(threads, settings.get(CoreSettings.TIMER_SCALE));
     }
 
     /** Listens on the node's port. Throws {@link java.io.UncheckedIOException} if it cannot. */
@@ -106,6 +108,7 @@ public final class NettyTransport implements AutoCloseable {
     /** Closes every connection and fails the pending calls. */
     @Override
     public void close() {
+        watchdog.close();
         Future<?> controlStopped = threads.control().shutdownGracefully(0, 1, TimeUnit.SECONDS);
         threads.data().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
         controlStopped.awaitUninterruptibly(2, TimeUnit.SECONDS);
@@ -345,7 +348,12 @@ public final class NettyTransport implements AutoCloseable {
                 return true;
             }
             Peer peer = connections.findPeer(node);
-            return peer != null && peer.isResponsive();
+            return peer != null && peer.isResponsive() && !isBlocked();
+        }
+
+        @Override
+        public boolean isBlocked() {
+            return watchdog.isBlocked();
         }
 
         @Override

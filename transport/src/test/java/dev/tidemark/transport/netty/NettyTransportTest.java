@@ -41,6 +41,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
 class NettyTransportTest {
@@ -92,6 +94,27 @@ class NettyTransportTest {
                 }
             }
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REQUEST", "CONTROL"})
+    void countsAsPausedWhileAThreadIsBlocked(Lane lane) {
+        Endpoint client = startNode("a");
+        Endpoint server = startEchoNode("b");
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        server.onMessage(NumberedMessage.class, Runnable::run, (_, _) -> release.join());
+        client.call(getAddress("b"), lane, new EchoRequest(new byte[1]), TIMEOUT)
+                .join();
+        await().atMost(TIMEOUT).until(() -> client.isResponsive("b") && server.isResponsive("a"));
+
+        try {
+            client.send(getAddress("b"), lane, new NumberedMessage(1));
+            await().atMost(TIMEOUT)
+                    .until(() -> !client.isResponsive("b") && !server.isResponsive("a") && server.isBlocked());
+        } finally {
+            release.complete(null);
+        }
+        await().atMost(TIMEOUT).until(() -> client.isResponsive("b") && server.isResponsive("a"));
     }
 
     @Test
