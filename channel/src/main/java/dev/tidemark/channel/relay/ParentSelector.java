@@ -40,7 +40,7 @@ final class ParentSelector {
         WARMING_UP,
         /** The relay's access is {@link Access#NONE}. Any better access leads to the next state. */
         INELIGIBLE,
-        /** The relay's access has just improved. A link heals for all relays at once, so it leaves the copy to earlier voters. */
+        /** The relay's access has just improved. A link heals for all relays at once, so it waits for its peers' statuses. */
         AWAITING_PEERS,
         /** The relay pulls the WAN copy unless a peer has priority. Better access leads to AWAITING_PEERS, and none to INELIGIBLE. */
         ELIGIBLE
@@ -134,8 +134,11 @@ final class ParentSelector {
             List<String> logNodes = context.getTopology().listLogNodes();
             subscriber.pollSources(logNodes, Role.LOG, log.getHeadSeqNo());
             // The other log nodes can commit without a minority, which only another region's progress then shows.
-            if (isLeaderMissing()
-                    || upstreams.stream().filter(this::isHealthyLogNode).count() <= logNodes.size() / 2) {
+            boolean reachesMajority =
+                    upstreams.stream().filter(this::isHealthyLogNode).count() > logNodes.size() / 2;
+            // Statuses are also late on a link that is full, where further ones would displace the stream.
+            boolean congested = receivesBacklog(LivenessTimeouts.WAN_SOURCE_TIMEOUT);
+            if (isLeaderMissing() || !(reachesMajority || congested)) {
                 subscriber.pollSources(listRemoteRelays(), Role.RELAY, log.getHeadSeqNo());
             }
         }
@@ -202,13 +205,21 @@ final class ParentSelector {
         return hasElapsed(leaderSeenNanos, LivenessTimeouts.LEADER_TIMEOUT);
     }
 
+    /** Returns whether a log node is sending records that this relay lacks, on a congested stream. */
+    private boolean receivesBacklog(Duration maxSilence) {
+        return upstreams.stream()
+                .anyMatch(source -> source.address().role() == Role.LOG
+                        && source.getProgressSeqNo() > log.getHeadSeqNo()
+                        && subscriber.hasCongestedStream(source, maxSilence));
+    }
+
     private void updateAccess(boolean logWritable) {
         Access previous = access;
         reachableProgress.selectCurrent(peers, 0, context.loop().getNanoTime());
-        if (upstreams.isEmpty()
-                || !logWritable
-                || !peerProgress.isCurrent(log.getHeadSeqNo())
-                || !reachableProgress.isCurrent(getUpstreamSeqNo())) {
+        // On a congested link, the statuses that one relay receives can be much older than those of another.
+        boolean sourcesLag = !reachableProgress.isCurrent(getUpstreamSeqNo())
+                && !receivesBacklog(LivenessTimeouts.STREAMING_SOURCE_TIMEOUT);
+        if (upstreams.isEmpty() || !logWritable || !peerProgress.isCurrent(log.getHeadSeqNo()) || sourcesLag) {
             access = Access.NONE;
         } else {
             access = upstreams.getFirst().address().role() == Role.LOG ? Access.DIRECT : Access.THROUGH_REGION;
@@ -233,11 +244,7 @@ final class ParentSelector {
                 .toList();
         // Also if that parent has become useless: the peers may still see this relay as pulling, and would wait for it.
         boolean pulling = parent != null && (parent.role() == Role.LOG || !context.isInRegion(parent.node()));
-        boolean awaitsStatus = !pulling
-                && state == State.AWAITING_PEERS
-                && currentPeers.stream()
-                        .anyMatch(peer -> peer.status().upstream().pullsWanCopy()
-                                || voters.indexOf(peer.address().node()) < voters.indexOf(self));
+        boolean awaitsStatus = !pulling && state == State.AWAITING_PEERS && !currentPeers.isEmpty();
         if (access != Access.NONE && !awaitsStatus) {
             if (eligible.isEmpty()) {
                 return upstreams;

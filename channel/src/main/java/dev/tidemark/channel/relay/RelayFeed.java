@@ -221,7 +221,7 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
                         || isEmptyAndLocal(selection))) {
             restartAfterGap(selection.source().address());
         }
-        upstream = describeUpstream();
+        upstream = describeUpstream(selection);
         repair.startRepair(upstream.pullsWanCopy() ? selector.listSources() : listLocalSources());
     }
 
@@ -277,14 +277,14 @@ final class RelayFeed implements InboundStream.Sink, BackfillForwarder.Route, Au
         });
     }
 
-    private Upstream describeUpstream() {
+    private Upstream describeUpstream(ParentSelector.@Nullable Selection selection) {
         Source parent = findParent().orElse(null);
         if (parent == null
                 || parent.status().upstream().path().contains(context.node().name())) {
             // A peer that took over during a change of log nodes would pull a second copy over the same link.
-            boolean resubscribing = successor != null
-                    && !successor.isClosed()
-                    && !isPeer(successor.getSource())
+            // The change includes the wait for a congested link.
+            boolean resubscribing = selection != null
+                    && !isPeer(selection.source().address())
                     && selector.getAccess() != Upstream.Access.NONE;
             return new Upstream(
                     false, false, resubscribing, selector.getAccess(), List.of(), 0, selector.getReachableSeqNo());

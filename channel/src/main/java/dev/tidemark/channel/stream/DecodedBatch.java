@@ -7,7 +7,9 @@ import dev.tidemark.core.record.CatalogRecord;
 import dev.tidemark.core.record.DocumentRecord;
 import dev.tidemark.core.record.HashRange;
 import dev.tidemark.core.record.LogRecord;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A batch with its records decompressed and their ids hashed, to be filtered for many shards. Immutable. */
 record DecodedBatch(Batch batch, List<LogRecord> records, long[] hashes, long heapBytes) {
@@ -38,6 +40,22 @@ record DecodedBatch(Batch batch, List<LogRecord> records, long[] hashes, long he
 
     static long estimateBytes(LogRecord record) {
         return RECORD_OVERHEAD_BYTES + (record instanceof DocumentRecord.Put put ? put.source().length : 0);
+    }
+
+    /** Returns the records that pass {@code filter}, without the batch's payload. */
+    DecodedBatch selectRecords(ShardFilter filter) {
+        int[] indexes = IntStream.range(0, hashes.length)
+                .filter(i -> matchesFilter(i, filter))
+                .toArray();
+        List<LogRecord> selected = Arrays.stream(indexes).mapToObj(records::get).toList();
+        return new DecodedBatch(
+                new Batch(batch.firstSeqNo(), batch.lastSeqNo(), batch.tick(), new byte[0]),
+                selected,
+                Arrays.stream(indexes).mapToLong(i -> hashes[i]).toArray(),
+                RECORD_OVERHEAD_BYTES
+                        + selected.stream()
+                                .mapToLong(DecodedBatch::estimateBytes)
+                                .sum());
     }
 
     /** Reads no record of another hash range, since every subscription asks about every record. */

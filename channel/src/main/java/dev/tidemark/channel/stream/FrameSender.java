@@ -11,6 +11,7 @@ import dev.tidemark.transport.LivenessTimeouts;
 import dev.tidemark.transport.RoleContext;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -35,6 +36,10 @@ final class FrameSender {
     private static final double RETRANSMIT_RATIO = 0.05;
 
     private static final long MAX_RETRANSMIT_BUDGET_BYTES = 256 << 10;
+
+    /** A batch can have megabytes. On a slow link, only smaller frames can be paced, and show that the stream advances. */
+    private static final int MAX_WAN_FRAME_BYTES = 32 << 10;
+
     private static final long LOCAL_WINDOW_BYTES = 8 << 20;
 
     // A node's shards share one connection, so the frames of a generation that does not serve delay all others.
@@ -47,6 +52,7 @@ final class FrameSender {
     private final Address subscriber;
     private final long subscriptionId;
     private final long minReorderNanos;
+    private final int maxFrameBytes;
     private final Counter retransmitCounter;
     private final BooleanSupplier background;
 
@@ -54,6 +60,11 @@ final class FrameSender {
     private final @Nullable SendPacer pacer;
 
     private final NavigableMap<Long, Frame> unacknowledged = new TreeMap<>();
+
+    /** The batch of which only the first {@code fragmentOffset} bytes have been sent. */
+    private @Nullable Batch partialBatch;
+
+    private int fragmentOffset;
     private long reorderNanos;
     private long minRoundTripNanos = Long.MAX_VALUE;
     private long roundTripNanos;
@@ -90,14 +101,19 @@ final class FrameSender {
         this.pacer = context.isInRegion(subscriber.node())
                 ? null
                 : new SendPacer(logRate, request.afterSeqNo(), lastReceivedNanos);
+        this.maxFrameBytes = pacer != null && request.acceptsFragments() ? MAX_WAN_FRAME_BYTES : Integer.MAX_VALUE;
     }
 
+    /** Returns whether another batch may start. */
     boolean canSend() {
+        return partialBatch == null && sentBytes < creditBytes && admitsFrame();
+    }
+
+    private boolean admitsFrame() {
         long nowNanos = context.loop().getNanoTime();
-        return sentBytes < creditBytes
-                && (pacer == null
-                        ? fitsLocalWindow(sentBytes - receivedBytes)
-                        : pacer.tryAdmit(sentBytes, getInFlightNanos(nowNanos), nowNanos));
+        return pacer == null
+                ? fitsLocalWindow(sentBytes - receivedBytes)
+                : pacer.tryAdmit(sentBytes, getInFlightNanos(nowNanos), nowNanos);
     }
 
     private boolean fitsLocalWindow(long inFlightBytes) {
@@ -126,7 +142,7 @@ final class FrameSender {
 
     /** Records that the subscription has reached the head of the log. */
     void endBacklog() {
-        if (pacer != null) {
+        if (pacer != null && partialBatch == null) {
             pacer.endBacklog();
         }
     }
@@ -142,7 +158,7 @@ final class FrameSender {
     }
 
     boolean isDrained() {
-        return unacknowledged.isEmpty();
+        return unacknowledged.isEmpty() && partialBatch == null;
     }
 
     boolean isExpired() {
@@ -150,12 +166,36 @@ final class FrameSender {
     }
 
     void sendBatch(Batch batch) {
-        long bytes = StreamMessages.getCreditBytes(batch);
         sentSeqNo = batch.lastSeqNo();
+        fragmentOffset = 0;
+        sendNextFragment(batch);
+        sendRemainingFragments();
+    }
+
+    /** Sends as much of the last batch's remainder as the pacer admits. */
+    void sendRemainingFragments() {
+        while (partialBatch != null && admitsFrame()) {
+            sendNextFragment(partialBatch);
+        }
+    }
+
+    private void sendNextFragment(Batch batch) {
+        int totalBytes = batch.payload().length;
+        int offset = fragmentOffset;
+        fragmentOffset += Math.min(maxFrameBytes, totalBytes - offset);
+        partialBatch = fragmentOffset < totalBytes ? batch : null;
+        Batch fragment = totalBytes <= maxFrameBytes
+                ? batch
+                : new Batch(
+                        batch.firstSeqNo(),
+                        batch.lastSeqNo(),
+                        batch.tick(),
+                        Arrays.copyOfRange(batch.payload(), offset, fragmentOffset));
+        long bytes = StreamMessages.getCreditBytes(fragment);
         sentBytes += bytes;
         retransmitBudgetBytes =
                 Math.min(MAX_RETRANSMIT_BUDGET_BYTES, retransmitBudgetBytes + (long) (bytes * RETRANSMIT_RATIO));
-        sendFrame(frameCount++, batch);
+        sendFrame(frameCount++, fragment, offset, totalBytes - fragmentOffset);
     }
 
     void sendHeartbeat(long headSeqNo) {
@@ -183,7 +223,7 @@ final class FrameSender {
 
     /** Inside a region, a tick follows any other frame in time to reveal its loss. */
     private boolean needsTailProbe() {
-        return !isDrained()
+        return !unacknowledged.isEmpty()
                 && (pacer != null
                         || unacknowledged.values().stream()
                                 .anyMatch(frame -> frame.batch().tick() != null));
@@ -234,8 +274,12 @@ final class FrameSender {
     }
 
     private void retransmitLostFrames() {
+        // The connections of a WAN stream queue separately, so one can overtake another by as much as the queue is
+        // long.
+        long queueNanos = pacer == null ? 0 : roundTripNanos - minRoundTripNanos;
+        long overtakingNanos = newestEchoNanos - queueNanos;
         List<Frame> overtaken = unacknowledged.values().stream()
-                .filter(frame -> newestEchoNanos - frame.sentNanos() > reorderNanos)
+                .filter(frame -> overtakingNanos - frame.sentNanos() > reorderNanos)
                 .toList();
         for (Frame frame : overtaken) {
             if (pacer != null && !pacer.refillBudget(lastReceivedNanos)) {
@@ -243,17 +287,17 @@ final class FrameSender {
             }
             if (retransmitBudgetBytes > 0) {
                 retransmitBudgetBytes -= StreamMessages.getCreditBytes(frame.batch());
-            } else if (newestEchoNanos - frame.sentNanos() < CERTAIN_LOSS_NANOS) {
+            } else if (overtakingNanos - frame.sentNanos() < CERTAIN_LOSS_NANOS) {
                 continue;
             }
             retransmitCounter.increment();
-            sendFrame(frame.frameNumber(), frame.batch());
+            sendFrame(frame.frameNumber(), frame.batch(), frame.offsetBytes(), frame.remainingBytes());
         }
     }
 
-    private void sendFrame(long frameNumber, Batch batch) {
+    private void sendFrame(long frameNumber, Batch batch, int offsetBytes, int remainingBytes) {
         lastSentNanos = context.loop().getNanoTime();
-        Frame frame = new Frame(subscriptionId, frameNumber, lastSentNanos, batch);
+        Frame frame = new Frame(subscriptionId, frameNumber, lastSentNanos, batch, offsetBytes, remainingBytes);
         unacknowledged.put(frameNumber, frame);
         if (pacer != null) {
             pacer.chargeBytes(StreamMessages.getCreditBytes(batch));

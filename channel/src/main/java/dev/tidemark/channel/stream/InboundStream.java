@@ -20,6 +20,9 @@ public final class InboundStream {
     private static final long LOSS_CREDIT_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
     private static final long CREDIT_INTERVAL_BYTES = 256 << 10;
 
+    /** A queue or a lost packet delays a message by more than this. */
+    private static final long MAX_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+
     /** Consumes a stream. It may close the stream in any callback. */
     public interface Sink {
         /** Returns how many more bytes the sink can take now. */
@@ -40,6 +43,8 @@ public final class InboundStream {
     private final Subscribe request;
     private final Sink sink;
     private final ReorderBuffer reorderBuffer = new ReorderBuffer();
+    private final BatchAssembler assembler = new BatchAssembler();
+    private final RunningMinimum baseDelay = new RunningMinimum();
     private History history;
     private long deliveredSeqNo;
     private long deliveredBytes;
@@ -48,6 +53,8 @@ public final class InboundStream {
     private long echoNanos;
     private long lastCreditNanos;
     private long lastReceivedNanos;
+    private long congestionEndNanos;
+    private long lastFrameNanos;
     private boolean established;
     private boolean closed;
 
@@ -60,6 +67,8 @@ public final class InboundStream {
         this.deliveredSeqNo = request.afterSeqNo();
         this.lastReceivedNanos = context.loop().getNanoTime();
         this.lastCreditNanos = lastReceivedNanos;
+        this.congestionEndNanos = lastReceivedNanos;
+        this.lastFrameNanos = lastReceivedNanos;
     }
 
     public Address getSource() {
@@ -82,6 +91,16 @@ public final class InboundStream {
         }
     }
 
+    /** Returns the arrival of the last frame. Heartbeats also arrive from a source that no longer receives anything. */
+    long getLastFrameNanos() {
+        return lastFrameNanos;
+    }
+
+    /** Returns whether the stream is open, and a message has arrived late within its timeout. */
+    boolean isCongested() {
+        return !closed && context.loop().getNanoTime() - congestionEndNanos < 0;
+    }
+
     /** Repeats the request until it is answered, and ends a stream that has timed out. */
     void checkProgress() {
         if (context.loop().getNanoTime() - lastReceivedNanos > LivenessTimeouts.STREAM_TIMEOUT.toNanos()) {
@@ -98,12 +117,13 @@ public final class InboundStream {
 
     void handleFrame(Frame frame) {
         recordArrival(frame.sentNanos(), frame.batch().payload().length);
+        lastFrameNanos = lastReceivedNanos;
         boolean wasIncomplete = !reorderBuffer.isEmpty();
-        if (reorderBuffer.addFrame(frame.frameNumber(), frame.batch())) {
+        if (reorderBuffer.addFrame(frame)) {
             receivedBytes += StreamMessages.getCreditBytes(frame.batch());
         }
-        for (Batch batch = reorderBuffer.pollBatch(); batch != null && !closed; batch = reorderBuffer.pollBatch()) {
-            deliverBatch(batch);
+        for (Frame next = reorderBuffer.pollFrame(); next != null && !closed; next = reorderBuffer.pollFrame()) {
+            deliverFrame(next);
         }
         long intervalNanos =
                 wasIncomplete || !reorderBuffer.isEmpty() ? LOSS_CREDIT_INTERVAL_NANOS : CREDIT_INTERVAL_NANOS;
@@ -120,14 +140,18 @@ public final class InboundStream {
         }
     }
 
-    private void deliverBatch(Batch batch) {
+    private void deliverFrame(Frame frame) {
         // A delayed duplicate of the request can restart the frame numbers, so the intervals decide, not the numbers.
-        if (batch.firstSeqNo() != deliveredSeqNo + 1) {
+        if (frame.batch().firstSeqNo() != deliveredSeqNo + 1 || !assembler.isNextFragment(frame)) {
             endStream(EndReason.UNKNOWN_SUBSCRIPTION);
             return;
         }
+        deliveredBytes += StreamMessages.getCreditBytes(frame.batch());
+        Batch batch = assembler.addFragment(frame);
+        if (batch == null) {
+            return;
+        }
         deliveredSeqNo = batch.lastSeqNo();
-        deliveredBytes += StreamMessages.getCreditBytes(batch);
         history = batch.findCatalog().map(Catalog::history).orElse(history);
         sink.onBatch(this, batch);
     }
@@ -138,6 +162,11 @@ public final class InboundStream {
         }
         established = true;
         lastReceivedNanos = context.loop().getNanoTime();
+        long delayNanos = lastReceivedNanos - sentNanos;
+        if (delayNanos - baseDelay.addSample(delayNanos, lastReceivedNanos)
+                > context.loop().scaleTimeout(MAX_DELAY_NANOS)) {
+            congestionEndNanos = lastReceivedNanos + LivenessTimeouts.STREAM_TIMEOUT.toNanos();
+        }
         sink.onArrival(this, sentNanos, payloadBytes);
     }
 

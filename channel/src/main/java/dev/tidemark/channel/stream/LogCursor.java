@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 abstract class LogCursor<T> {
     final SegmentLog log;
     private final Deque<T> readAhead = new ArrayDeque<>();
+    private long readAheadBytes;
     private long afterSeqNo;
     private boolean reading;
     private boolean atHole;
@@ -44,6 +45,26 @@ abstract class LogCursor<T> {
     /** Sends whatever {@link #consumeItem} has buffered. */
     abstract void flushBuffer(FrameSender sender);
 
+    /** Returns what {@code item} counts against the limit on all that has been read and not yet sent. */
+    abstract long getBudgetBytes(T item);
+
+    long getReadAheadBytes() {
+        return readAheadBytes;
+    }
+
+    /** Drops {@code excessBytes} from the end of what has been read and not yet sent, or else all of it. */
+    void dropReadAhead(long excessBytes) {
+        long maxBytes = Math.max(0, readAheadBytes - excessBytes);
+        while (readAheadBytes > maxBytes) {
+            releaseItem(readAhead.removeLast());
+        }
+    }
+
+    private T releaseItem(T item) {
+        readAheadBytes -= getBudgetBytes(item);
+        return item;
+    }
+
     long getAfterSeqNo() {
         return afterSeqNo;
     }
@@ -61,8 +82,9 @@ abstract class LogCursor<T> {
      * asynchronous read.
      */
     void sendAvailable(FrameSender sender, long maxSeqNo, Runnable onReadDone) {
+        sender.sendRemainingFragments();
         while (!reading && !atHole && afterSeqNo < Math.min(maxSeqNo, log.getHeadSeqNo()) && sender.canSend()) {
-            T item = readAhead.isEmpty() ? findItem(afterSeqNo) : readAhead.removeFirst();
+            T item = readAhead.isEmpty() ? findItem(afterSeqNo) : releaseItem(readAhead.removeFirst());
             if (item != null) {
                 afterSeqNo = consumeItem(item, sender);
                 continue;
@@ -72,6 +94,7 @@ abstract class LogCursor<T> {
                 reading = false;
                 atHole = items.isEmpty();
                 readAhead.addAll(items);
+                readAheadBytes += items.stream().mapToLong(this::getBudgetBytes).sum();
                 onReadDone.run();
             });
         }
@@ -108,6 +131,12 @@ abstract class LogCursor<T> {
 
         @Override
         void flushBuffer(FrameSender sender) {}
+
+        /** Relays are few, so each keeps its whole read. */
+        @Override
+        long getBudgetBytes(Batch batch) {
+            return 0;
+        }
     }
 
     /** Coalesces one shard's records into uncompressed batches, each of which ends at or before the next tick. */
@@ -143,7 +172,17 @@ abstract class LogCursor<T> {
 
         @Override
         void readItems(long afterSeqNo, Consumer<List<DecodedBatch>> callback) {
-            decodedLog.readBatches(afterSeqNo, background.getAsBoolean(), callback);
+            decodedLog.readBatches(
+                    afterSeqNo,
+                    background.getAsBoolean(),
+                    batches -> callback.accept(batches.stream()
+                            .map(batch -> batch.selectRecords(filter))
+                            .toList()));
+        }
+
+        @Override
+        long getBudgetBytes(DecodedBatch decoded) {
+            return decoded.heapBytes();
         }
 
         @Override

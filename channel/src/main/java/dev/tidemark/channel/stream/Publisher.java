@@ -54,6 +54,7 @@ public final class Publisher implements AutoCloseable {
     /** From this rate on, partial frames do not wait, so that less remains to be indexed when their tick arrives. */
     private static final long BUSY_BYTES_PER_SECOND = 5_000_000;
 
+    private static final long MAX_READ_AHEAD_BYTES = 32 << 20;
     private static final int MAX_LOGGED_SUBSCRIPTION_COUNT = 16;
 
     private record Subscription(Address subscriber, Subscribe request, FrameSender sender, LogCursor<?> cursor)
@@ -185,12 +186,13 @@ public final class Publisher implements AutoCloseable {
                 voterPriority.getLimitSeqNo());
         context.endpoint().send(sender, Lane.CONTROL, status);
         // A relay of another region subscribes to this log node as soon as its parent or its peer fails.
+        // The rate of a burst may be far above the link's, and padding for it would displace the burst itself.
         if (context.endpoint().getAddress().role() == Role.LOG
                 && !context.isInRegion(sender.node())
                 && logRate.isRecent(query.headSeqNo())
                 && subscriptions.values().stream()
                         .noneMatch(open -> open.subscriber().equals(sender))) {
-            context.endpoint().primeLiveLane(sender.node(), logRate.getPeakBytesPerSecond());
+            context.endpoint().primeLiveLane(sender.node(), logRate.getSustainedBytesPerSecond());
         }
     }
 
@@ -288,8 +290,22 @@ public final class Publisher implements AutoCloseable {
         subscription.cursor().sendAvailable(subscription.sender(), maxSeqNo, () -> {
             if (subscription.equals(subscriptions.get(subscription.request().subscriptionId()))) {
                 sendAvailable(subscription);
+                trimReadAhead(subscription.cursor());
             }
         });
+    }
+
+    long getReadAheadBytes() {
+        return subscriptions.values().stream()
+                .mapToLong(subscription -> subscription.cursor().getReadAheadBytes())
+                .sum();
+    }
+
+    /** Bounds what all shards together have read and wait to send. {@code cursor} reads the excess again. */
+    private void trimReadAhead(LogCursor<?> cursor) {
+        if (cursor.getReadAheadBytes() > 0) {
+            cursor.dropReadAhead(getReadAheadBytes() - MAX_READ_AHEAD_BYTES);
+        }
     }
 
     /**

@@ -1,6 +1,6 @@
 package dev.tidemark.channel.stream;
 
-import dev.tidemark.core.record.Batch;
+import dev.tidemark.channel.stream.StreamMessages.Frame;
 import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -8,22 +8,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Restores the order of numbered frames and drops duplicates. The publisher's credit bounds its size. */
 final class ReorderBuffer {
-    private final NavigableMap<Long, Batch> buffered = new TreeMap<>();
+    private final NavigableMap<Long, Frame> buffered = new TreeMap<>();
     private long nextFrameNumber;
 
     /** Returns false for a duplicate. */
-    boolean addFrame(long frameNumber, Batch batch) {
-        return frameNumber >= nextFrameNumber && buffered.putIfAbsent(frameNumber, batch) == null;
+    boolean addFrame(Frame frame) {
+        return frame.frameNumber() >= nextFrameNumber && buffered.putIfAbsent(frame.frameNumber(), frame) == null;
     }
 
     /** Removes the next frame in order, if it has arrived. */
     @Nullable
-    Batch pollBatch() {
-        Batch batch = buffered.remove(nextFrameNumber);
-        if (batch != null) {
+    Frame pollFrame() {
+        Frame frame = buffered.remove(nextFrameNumber);
+        if (frame != null) {
             nextFrameNumber++;
         }
-        return batch;
+        return frame;
     }
 
     long getNextFrameNumber() {

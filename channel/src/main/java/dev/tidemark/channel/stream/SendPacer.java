@@ -180,8 +180,9 @@ final class SendPacer {
         double floorRate = Math.min(
                 floorBytesPerSecond.addSample(carriedRate, nowNanos),
                 SMOOTHING_RATE_FACTOR * logRate.getPeakBytesPerSecond());
+        // A link that blocks no longer carries the floor.
         return backlogged
-                ? Math.max(floorRate, computeRateFromDelay(deliveredBytesPerSecond, queueNanos))
+                ? Math.max(blocked ? 0 : floorRate, computeRateFromDelay(deliveredBytesPerSecond, queueNanos))
                 : Math.max(bytesPerSecond, carriedRate);
     }
 

@@ -29,16 +29,27 @@ public final class StreamMessages {
      *
      * @param history the subscriber's history, known through {@code afterSeqNo}
      * @param filter null for whole batches
+     * @param acceptsFragments false from 0.2.0, which would take a fragment for a whole batch
      */
     public record Subscribe(
             long subscriptionId,
             long afterSeqNo,
             History history,
             @Nullable ShardFilter filter,
-            long creditBytes) implements ChannelMessage {}
+            long creditBytes,
+            boolean acceptsFragments)
+            implements ChannelMessage {}
 
-    /** One batch. The frames of a subscription are numbered from 0, and their batches are consecutive. */
-    public record Frame(long subscriptionId, long frameNumber, long sentNanos, Batch batch) implements ChannelMessage {}
+    /**
+     * One batch, or a fragment of its payload. The frames of a subscription are numbered from 0, and their batches are
+     * consecutive.
+     *
+     * @param offsetBytes the bytes of the batch's payload that the previous frames carry
+     * @param remainingBytes the bytes of the batch's payload that the next frames carry
+     */
+    public record Frame(
+            long subscriptionId, long frameNumber, long sentNanos, Batch batch, int offsetBytes, int remainingBytes)
+            implements ChannelMessage {}
 
     /** Travels beside the frames. Its acknowledgement reveals the loss of any frame that was sent before it. */
     public record StreamHeartbeat(long subscriptionId, long sentNanos, long headSeqNo) implements ChannelMessage {}

@@ -32,9 +32,14 @@ public final class Subscriber implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
     private static final Duration START_POINT_TIMEOUT = Duration.ofSeconds(2);
 
+    /** A start point's catalog can have megabytes. The call fails sooner if its connection does. */
+    private static final Duration WAN_START_POINT_TIMEOUT = Duration.ofMinutes(2);
+
     /** A poll interval, and the longest queueing delay at which a link can take another subscription. */
     private static final long MAX_STATUS_DELAY_NANOS = Duration.ofMillis(350).toNanos();
 
+    private static final long CONGESTED_POLL_INTERVAL_NANOS =
+            Duration.ofMillis(250).toNanos();
     private static final long STREAM_GAP_NANOS = Duration.ofMillis(150).toNanos();
 
     /**
@@ -63,6 +68,7 @@ public final class Subscriber implements AutoCloseable {
     private final Map<Long, InboundStream> streams = new LinkedHashMap<>();
     private final Map<Address, Source> sources = new HashMap<>();
     private final Map<Address, RunningMinimum> roundTrips = new HashMap<>();
+    private final Map<Address, Long> pollNanos = new HashMap<>();
     private final EventLoop.Timer timer;
     private final long startNanos;
 
@@ -93,7 +99,7 @@ public final class Subscriber implements AutoCloseable {
     public InboundStream openStream(
             Address source, long afterSeqNo, History history, @Nullable ShardFilter filter, InboundStream.Sink sink) {
         Subscribe request =
-                new Subscribe(context.random().nextLong(), afterSeqNo, history, filter, sink.getAvailableBytes());
+                new Subscribe(context.random().nextLong(), afterSeqNo, history, filter, sink.getAvailableBytes(), true);
         InboundStream stream = new InboundStream(context, source, request, sink);
         streams.put(request.subscriptionId(), stream);
         stream.checkProgress();
@@ -107,7 +113,11 @@ public final class Subscriber implements AutoCloseable {
     public void fetchStartPoint(
             Address source, StartPointRequest request, History history, Consumer<Optional<StartPoint>> callback) {
         context.endpoint()
-                .call(source, Lane.CONTROL, request, START_POINT_TIMEOUT)
+                .call(
+                        source,
+                        Lane.CONTROL,
+                        request,
+                        context.isInRegion(source.node()) ? START_POINT_TIMEOUT : WAN_START_POINT_TIMEOUT)
                 .whenComplete((response, _) -> context.loop()
                         .execute(() -> callback.accept(Optional.ofNullable(response)
                                 .filter(start -> !history.conflictsWith(
@@ -118,8 +128,25 @@ public final class Subscriber implements AutoCloseable {
 
     /** Asks each node for its status. Call it about every 100 ms to keep the nodes in {@link #listLiveSources}. */
     public void pollSources(List<String> nodes, Role role, long headSeqNo) {
-        SourceQuery query = new SourceQuery(context.loop().getNanoTime(), headSeqNo);
-        nodes.forEach(node -> context.endpoint().send(new Address(node, role), Lane.CONTROL, query));
+        long nowNanos = context.loop().getNanoTime();
+        for (String node : nodes) {
+            Address address = new Address(node, role);
+            if (isPollDue(address, nowNanos)) {
+                pollNanos.put(address, nowNanos);
+                context.endpoint().send(address, Lane.CONTROL, new SourceQuery(nowNanos, headSeqNo));
+            }
+        }
+    }
+
+    /** Statuses can take half of a slow link, so a WAN source whose last one has queued is polled less often. */
+    private boolean isPollDue(Address address, long nowNanos) {
+        Source source = sources.get(address);
+        long intervalNanos = context.loop().scaleTimeout(CONGESTED_POLL_INTERVAL_NANOS);
+        return source == null
+                || context.isInRegion(address.node())
+                || source.getRoundTripNanos() - updateMinimumRoundTrip(address, source.getRoundTripNanos())
+                        < intervalNanos
+                || nowNanos - pollNanos.getOrDefault(address, startNanos) >= intervalNanos;
     }
 
     /** Returns those of {@code nodes} that have answered recently, in the same order. */
@@ -137,7 +164,10 @@ public final class Subscriber implements AutoCloseable {
             boolean monitored = local || role == Role.LOG;
             boolean answers = (!monitored || context.endpoint().isResponsive(node))
                     && getStatusAgeNanos(node, role) < timeoutNanos;
-            if (source != null && (answers || isStreaming(source))) {
+            if (source != null
+                    && (answers
+                            || isStreaming(source)
+                            || hasCongestedStream(source, LivenessTimeouts.STREAMING_SOURCE_TIMEOUT))) {
                 live.add(source);
             }
         }
@@ -156,6 +186,21 @@ public final class Subscriber implements AutoCloseable {
         long ageNanos = context.loop().getNanoTime() - source.status().echoNanos();
         return ageNanos - updateMinimumRoundTrip(address, ageNanos)
                 > context.loop().scaleTimeout(MAX_STATUS_DELAY_NANOS);
+    }
+
+    /**
+     * Returns whether messages of a WAN stream from {@code source} have arrived late, and it has sent a frame or a
+     * status within {@code maxSilence}. TCP's recovery from losses can silence all its connections at once.
+     */
+    public boolean hasCongestedStream(Source source, Duration maxSilence) {
+        long nowNanos = context.loop().getNanoTime();
+        long timeoutNanos = context.loop().scaleTimeout(maxSilence.toNanos());
+        return !context.isInRegion(source.address().node())
+                && streams.values().stream()
+                        .anyMatch(stream -> stream.getSource().equals(source.address())
+                                && stream.isCongested()
+                                && Math.min(nowNanos - stream.getLastFrameNanos(), nowNanos - source.receivedNanos())
+                                        < timeoutNanos);
     }
 
     private long updateMinimumRoundTrip(Address address, long roundTripNanos) {

@@ -9,6 +9,7 @@ import dev.tidemark.simulator.SimulatedNetwork.MessageFaults;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,6 +92,17 @@ class FailoverTest {
         runWrites(Duration.ofSeconds(8));
 
         assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofMillis(maxLagMs));
+    }
+
+    /** The longest path: the parent gets the timeout of a congested stream, and the next one is in another region. */
+    @Test
+    void survivesACutFromHomeWhileTheStreamIsCongested() {
+        channel.setFrameDelay("home-1", Duration.ofMillis(200));
+        runWrites(Duration.ofSeconds(1));
+        channel.cutLinks("eu", "home");
+        runWrites(Duration.ofSeconds(4));
+
+        assertThat(recorder.pollMaxLag()).isLessThan(Duration.ofSeconds(2));
     }
 
     private void runWrites(Duration duration) {

@@ -3,6 +3,7 @@ package dev.tidemark.channel.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.channel.stream.StreamMessages.Credit;
+import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.channel.stream.StreamMessages.Subscribe;
 import dev.tidemark.core.catalog.History;
 import dev.tidemark.core.config.NodeSpec;
@@ -15,6 +16,7 @@ import dev.tidemark.simulator.Simulation;
 import dev.tidemark.transport.Address;
 import dev.tidemark.transport.RoleContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -34,13 +36,46 @@ class FrameSenderTest {
         FrameSender sender = new FrameSender(
                 context,
                 new Address("relay", Role.RELAY),
-                new Subscribe(1, 0, History.EMPTY, null, 1_000),
+                new Subscribe(1, 0, History.EMPTY, null, 1_000, true),
                 new LogRate(),
                 context.metrics().counter("retransmissions"),
                 () -> false);
         long futureNanos = context.loop().getNanoTime() + Duration.ofHours(1).toNanos();
         sender.handleCredit(new Credit(1, 0, new byte[0], 0, 1_000, futureNanos));
         assertThat(sender.canSend()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 4", "false, 1"})
+    void fragmentsABatchOnlyForASubscriberThatAcceptsFragments(boolean acceptsFragments, int expectedFrameCount) {
+        Topology topology = new Topology(
+                "home",
+                List.of(
+                        new NodeSpec("log", "home", List.of(Role.LOG), "", 0, 0, 0, Map.of()),
+                        new NodeSpec("relay", "eu", List.of(Role.RELAY), "", 0, 0, 0, Map.of())));
+        Simulation simulation = new Simulation(1);
+        SimulatedNetwork network = new SimulatedNetwork(simulation, topology);
+        RoleContext log = network.startRole("log", Role.LOG, Settings.DEFAULTS);
+        RoleContext relay = network.startRole("relay", Role.RELAY, Settings.DEFAULTS);
+        List<Frame> frames = new ArrayList<>();
+        relay.endpoint().onMessage(Frame.class, relay.loop(), (_, frame) -> frames.add(frame));
+        FrameSender sender = new FrameSender(
+                log,
+                relay.endpoint().getAddress(),
+                new Subscribe(1, 0, History.EMPTY, null, 1_000, acceptsFragments),
+                new LogRate(),
+                log.metrics().counter("retransmissions"),
+                () -> false);
+        log.loop().schedulePeriodically(Duration.ofMillis(10), sender::sendRemainingFragments);
+
+        sender.sendBatch(new Batch(1, 1, null, new byte[100_000]));
+        simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(frames).hasSize(expectedFrameCount);
+        assertThat(frames.stream()
+                        .mapToInt(frame -> frame.batch().payload().length)
+                        .sum())
+                .isEqualTo(100_000);
     }
 
     @ParameterizedTest
@@ -55,7 +90,7 @@ class FrameSenderTest {
         FrameSender sender = new FrameSender(
                 context,
                 new Address("node", Role.INDEX),
-                new Subscribe(1, 0, History.EMPTY, null, 0),
+                new Subscribe(1, 0, History.EMPTY, null, 0, true),
                 new LogRate(),
                 context.metrics().counter("retransmissions"),
                 () -> background);

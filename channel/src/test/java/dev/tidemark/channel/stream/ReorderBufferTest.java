@@ -2,6 +2,7 @@ package dev.tidemark.channel.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.channel.stream.StreamMessages.Frame;
 import dev.tidemark.core.record.Batch;
 import java.util.BitSet;
 import java.util.List;
@@ -16,11 +17,11 @@ class ReorderBufferTest {
         BitSet arrived = new BitSet();
         long deliveredCount = 0;
         for (int frameNumber : arrivals) {
-            Batch frame = new Batch(frameNumber, frameNumber, null, new byte[0]);
-            assertThat(buffer.addFrame(frameNumber, frame)).isEqualTo(!arrived.get(frameNumber));
+            Frame frame = new Frame(1, frameNumber, 0, new Batch(frameNumber, frameNumber, null, new byte[0]), 0, 0);
+            assertThat(buffer.addFrame(frame)).isEqualTo(!arrived.get(frameNumber));
             arrived.set(frameNumber);
-            for (Batch batch = buffer.pollBatch(); batch != null; batch = buffer.pollBatch()) {
-                assertThat(batch.firstSeqNo()).isEqualTo(deliveredCount++);
+            for (Frame next = buffer.pollFrame(); next != null; next = buffer.pollFrame()) {
+                assertThat(next.batch().firstSeqNo()).isEqualTo(deliveredCount++);
             }
             int firstMissing = arrived.nextClearBit(0);
             assertThat(deliveredCount).isEqualTo(firstMissing).isEqualTo(buffer.getNextFrameNumber());

@@ -1,0 +1,90 @@
+package dev.tidemark.channel.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.channel.CheckedShard;
+import dev.tidemark.channel.LagRecorder;
+import dev.tidemark.channel.SimulatedChannel;
+import dev.tidemark.simulator.ShapedLink;
+import dev.tidemark.simulator.SimulatedNetwork.MessageFaults;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Bursts that take seconds to cross the link. */
+class SlowLinkTest {
+    private final SimulatedChannel channel = new SimulatedChannel(1, Map.of(), 3, "eu");
+    private final ShapedLink link = channel.shapeLink(1);
+
+    @ParameterizedTest
+    @CsvSource({"1, 6, 500", "2, 5, 960", "5, 1, 4000"})
+    void deliversABurstAtNearlyTheRateOfTheLink(int megabits, int batchCount, int batchKilobytes) {
+        link.setCapacity(megabits);
+        channel.startNodes();
+        channel.network.setMessageFaults(new MessageFaults(0.1, 0.1, 0));
+        CheckedShard shard = channel.subscribeShard("eu", 0, 1);
+        channel.runWrites(Duration.ofSeconds(5));
+        LagRecorder recorder = new LagRecorder(channel, shard::getSeqNo);
+        for (int i = 0; i < batchCount; i++) {
+            recorder.commitBatch(channel.getHistory().addDocuments(1, batchKilobytes * 1000, true));
+        }
+        Duration transferTime = Duration.ofMillis(8L * batchCount * batchKilobytes / megabits);
+        recorder.runFor(transferTime.multipliedBy(4));
+
+        assertThat(recorder.pollMaxLag())
+                .isLessThan(transferTime.multipliedBy(5).dividedBy(4));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"14, 200", "20, 300", "30, 1000"})
+    void keepsOneWanCopyWhenItsLogNodeDiesBehindAQueue(int documentCount, int delayMs) {
+        long wanBytes = moveWanCopyToSecondRelay();
+        channel.commitBatch(channel.getHistory().addDocuments(documentCount, 50_000, true));
+        channel.runWrites(Duration.ofMillis(delayMs));
+        channel.killNode("home-1");
+        channel.runWrites(Duration.ofSeconds(3));
+
+        assertThat(channel.getLink("eu-1").liveWanBytes()).isEqualTo(wanBytes);
+        assertThat(channel.getLink("eu-2").parentNode()).isEqualTo("home-2");
+    }
+
+    @Test
+    void keepsOneWanCopyWhenTheLinkHeals() {
+        long wanBytes = moveWanCopyToSecondRelay();
+        channel.cutLinks("eu", "home");
+        channel.runWrites(Duration.ofSeconds(2));
+        channel.healLinks();
+        channel.runWrites(Duration.ofSeconds(2));
+
+        assertThat(channel.getLink("eu-1").liveWanBytes()).isEqualTo(wanBytes);
+        assertThat(channel.getLink("eu-2").parentNode()).isEqualTo("home-1");
+    }
+
+    /** The pause represents TCP's retransmission timeouts after the burst. */
+    @Test
+    void keepsACongestedParentThatIsBrieflySilent() {
+        moveWanCopyToSecondRelay();
+        channel.simulation.addInvariant(
+                () -> assertThat(channel.getLink("eu-2").parentNode()).isEqualTo("home-1"));
+        channel.commitBatch(channel.getHistory().addDocuments(6, 50_000, true));
+        channel.runWrites(Duration.ofMillis(600));
+        channel.network.getProcess("home-1").pause();
+        channel.runWrites(Duration.ofMillis(900));
+        channel.network.getProcess("home-1").resume();
+        channel.waitUntil(() -> channel.isCurrent("eu-2"), Duration.ofSeconds(1));
+    }
+
+    /** Returns the bytes that the first relay has received over the WAN. */
+    private long moveWanCopyToSecondRelay() {
+        link.setCapacity(8);
+        channel.startNodes();
+        channel.network.getProcess("eu-1").pause();
+        channel.runWrites(Duration.ofSeconds(6));
+        channel.network.getProcess("eu-1").resume();
+        channel.runWrites(Duration.ofSeconds(4));
+        assertThat(channel.getLink("eu-1").parentNode()).isEqualTo("eu-2");
+        return channel.getLink("eu-1").liveWanBytes();
+    }
+}

@@ -1,0 +1,37 @@
+# 81. A large batch stops a slow link, and a dip costs too much lag
+
+**Found by** an independent model tester of regions (the batch), and by the project's own experiments (the dip).
+
+**How it showed.** 3 MB of writes had not crossed a link of 1 Mbit/s after 105 s. Six seconds at 70 Mbit/s under 82 Mbit/s of
+writes gave 7 to 9 s of lag, of which the missing capacity explains 2 s.
+
+**Causes and fixes.** Each mistook a slow link for a failure, and answered it with more traffic.
+
+| cause | fix |
+| --- | --- |
+| A batch was one message. It could not be paced, and the stream timed out while it was on its way. | Between regions, a frame has at most 32 KiB, and `BatchAssembler` joins the fragments. |
+| A heartbeat on another connection overtook a queued frame, which was then sent again. | The reorder window includes the present queueing delay. |
+| TCP's recovery silenced a parent for 0.6 s. The next one sent the same records into the same queue, at 128 Mbit/s. | A parent whose messages have arrived 150 ms late stays live through 1.2 s of silence. |
+| The pacer kept its floor for 4 s on a link that blocked. | A blocked round has no floor. |
+| Statuses took 60 of the link's 125 kB/s. | A source whose status has queued is polled every 0.3 s, and other regions are not polled while a backlog arrives. They now take 22 to 50 kB/s. |
+| By reading: idle connections were padded for the *peak* write rate, that is, for the burst that had just filled the link. | They are padded for the sustained rate. No test covers this. |
+| By reading: a start point, whose catalog can have megabytes, was requested again every 2 s. | Between regions, its timeout is 2 minutes. No test covers this. |
+
+**Tests.** `SlowLinkTest`, `FrameSenderTest`, and `region_large_frame_stalls_slow_link.py`, whose documents now arrive in 39 s.
+The reorder window, the floor and the polling were only measured on real processes.
+
+**Cost.** A congested parent that pauses or is cut off is replaced 0.6 s later. Larger batches are copied once more at each end; not
+measured. The subscription and the frame have new components, and a 0.2.0 relay still gets whole batches.
+
+## What remains: the dip
+[wan-link.py](../lag-after-faults/wan-link.py), with `14:rate=70 20:rate=200 32:end`, an MTU of 9,000 and two runs at a time on five
+cores, has no flow control. Its maximum lag fell from 8.1 and 8.8 s to 2.7, 3.3, 4.6 and 4.8 s. In the two worse runs the lag rose as it does after
+a change of parents. A kill and a pause of the leader gave 0.7 and 1.0 s.
+
+`SlowLinkTest.keepsDeliveringThroughADipOnAShortQueue` is expected to fail. It overstates the defect, because the simulated link has no congestion window.
+
+## Tried in vain
+- Fragments alone left the dip at 5.8 and 6.0 s.
+- A longer gap between frames, of 1.2 or 3 s, gave 6.0 to 6.8 s. Any late status restarted the short timeout.
+- Allowing 0.3 or 1.5 s in flight, instead of 0.5 s, made no clear difference.
+- 2 s of silence gave 3.2, 3.6 and 4.3 s, but would leave a cut under congestion only 0.5 s of the 3 s.
