@@ -12,6 +12,7 @@ final class DefinitionLimits {
     private static final int MAX_COMPONENT_COUNT = 1000;
     private static final int MAX_SORT_FIELD_COUNT = 64;
     private static final int MAX_COPY_COUNT = 4000;
+    private static final int MAX_SOURCE_PATTERN_COUNT = 1024;
     private static final int MAX_FORMAT_LENGTH = 1000;
 
     /** A comment or a control escape of a backslash could hide a bracket from {@link BoundedPattern}. */
@@ -29,6 +30,11 @@ final class DefinitionLimits {
                         .sum(),
                 MAX_COPY_COUNT,
                 "[copy_to] targets");
+        checkCount(
+                "[_source]",
+                mappings.path("_source").valueStream().mapToInt(JsonNode::size).sum(),
+                MAX_SOURCE_PATTERN_COUNT,
+                "patterns");
         checkFields("", mappings);
     }
 

@@ -3,6 +3,7 @@ package dev.tidemark.core.mapping;
 import dev.tidemark.core.ApiException;
 import dev.tidemark.core.Json;
 import dev.tidemark.core.JsonObjectReader;
+import dev.tidemark.core.Wildcards;
 import dev.tidemark.core.catalog.Layout;
 import dev.tidemark.core.mapping.ObjectMapping.Dynamic;
 import java.util.HashSet;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Finds the differences between two mappings. A breaking one makes an unchanged query match other documents. */
+/** Finds the differences between two mappings. A breaking one makes an unchanged query match other documents, or return hidden fields. */
 public final class MappingChanges {
     private MappingChanges() {}
 
@@ -127,7 +128,7 @@ public final class MappingChanges {
         return definition instanceof ObjectNode object ? object.deepCopy().without("fields") : definition;
     }
 
-    /** Returns, by field name, how {@code next} drops or retypes the values that {@code previous} indexes. */
+    /** Returns, by field name, how {@code next} drops or retypes the values that {@code previous} indexes, or exposes those that it hides. */
     public static Map<String, String> findBreakingChanges(Schema previous, Schema next) {
         Map<String, String> changes = new TreeMap<>();
         for (FieldMapping field : previous.getFields()) {
@@ -154,7 +155,27 @@ public final class MappingChanges {
         if (templates != null) {
             addLostTemplateCopies(templates, previous, next, changes);
         }
+        List<String> exposedPatterns = listUncoveredPatterns(previous.getSourceExcludes(), next.getSourceExcludes());
+        if (exposedPatterns.isEmpty() && !previous.getSourceIncludes().isEmpty()) {
+            exposedPatterns = listUncoveredPatterns(
+                    next.getSourceIncludes().isEmpty() ? List.of("*") : next.getSourceIncludes(),
+                    previous.getSourceIncludes());
+        }
+        if (!exposedPatterns.isEmpty()) {
+            changes.put(StoredDocuments.SOURCE_FIELD, "exposes the hidden fields " + exposedPatterns);
+        }
         return changes;
+    }
+
+    /** Returns those of {@code patterns} that may select a path which {@code others} do not. A pattern also selects the paths below its matches. */
+    private static List<String> listUncoveredPatterns(List<String> patterns, List<String> others) {
+        Set<String> otherPatterns = new HashSet<>(others);
+        return patterns.stream()
+                .filter(pattern -> !otherPatterns.contains(pattern)
+                        && others.stream()
+                                .noneMatch(other -> Wildcards.matchesWildcard(other, pattern)
+                                        || Wildcards.matchesWildcard(other + ".*", pattern)))
+                .toList();
     }
 
     /** A template stops copying a value if it changes, if the value gets a mapping, or if its object is no longer dynamic. */

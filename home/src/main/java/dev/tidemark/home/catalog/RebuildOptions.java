@@ -59,8 +59,9 @@ public record RebuildOptions(
                 .collect(Collectors.joining(", "));
         if (!unconfirmed.isEmpty()) {
             throw ApiException.illegalArgument(
-                    "the new mappings replace the old ones, and change what existing queries match: "
-                            + unconfirmed + "; keep these fields and each [copy_to], or confirm a rebuild with \""
+                    "the new mappings replace the old ones, and change what existing queries match or return: "
+                            + unconfirmed
+                            + "; keep these fields, each [copy_to] and [_source], or confirm a rebuild with \""
                             + CONFIRMED_FIELDS_KEY + "\": "
                             + Json.MAPPER.writeValueAsString(changes.keySet())
                             + " (--confirm-field-changes of tidemark rebuild)");
